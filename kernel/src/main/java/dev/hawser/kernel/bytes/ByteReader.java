@@ -1,0 +1,141 @@
+package dev.hawser.kernel.bytes;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Decodes what {@link ByteWriter} wrote. It trusts nothing: any input gives either a value or a {@link
+ * MalformedException}, and a length or count is believed only if the input could hold it.
+ */
+public final class ByteReader {
+    private final byte[] array;
+    private final int end;
+    private int position;
+
+    public ByteReader(byte[] array) {
+        this(array, 0, array.length);
+    }
+
+    public ByteReader(byte[] array, int offset, int length) {
+        this.array = array;
+        this.position = offset;
+        this.end = offset + length;
+    }
+
+    public boolean hasMore() {
+        return position < end;
+    }
+
+    /** Returns the index, in the underlying array, of the next byte. */
+    public int position() {
+        return position;
+    }
+
+    public int readByte() {
+        return array[advance(1)] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        int value = readByte();
+        require(value <= 1, "a boolean is 0 or 1");
+        return value == 1;
+    }
+
+    public <E extends Enum<E>> E readEnum(E[] constants) {
+        int ordinal = readByte();
+        require(ordinal < constants.length, "unknown code");
+        return constants[ordinal];
+    }
+
+    public long readLong() {
+        return (long) ByteWriter.LONGS.get(array, advance(Long.BYTES));
+    }
+
+    /** Reads a varint that is not negative as a long. */
+    public long readVarint() {
+        long value = readUnsigned();
+        require(value >= 0, "a number is out of range");
+        return value;
+    }
+
+    /** Reads a varint that is not negative as an int. */
+    public int readInt() {
+        long value = readVarint();
+        require(value <= Integer.MAX_VALUE, "a number is out of range");
+        return (int) value;
+    }
+
+    public long readSigned() {
+        long zigzag = readUnsigned();
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+
+    public byte[] readBytes() {
+        return readRaw(readInt());
+    }
+
+    public byte[] readRaw(int length) {
+        int start = advance(length);
+        return Arrays.copyOfRange(array, start, start + length);
+    }
+
+    public Slice readSlice() {
+        int length = readInt();
+        return new Slice(array, advance(length), length);
+    }
+
+    public String readString() {
+        int length = readInt();
+        return new String(array, advance(length), length, StandardCharsets.UTF_8);
+    }
+
+    public <T> List<T> readList(Function<ByteReader, T> readItem) {
+        int count = readInt();
+        if (count == 0) {
+            return List.of();
+        }
+        require(count <= end - position, "a list is longer than its message");
+        List<T> items = new ArrayList<>(Math.min(count, 1024));
+        for (int i = 0; i < count; i++) {
+            items.add(readItem.apply(this));
+        }
+        return items;
+    }
+
+    public void skip(int length) {
+        advance(length);
+    }
+
+    public void expectEnd() {
+        require(!hasMore(), "bytes follow the end of the message");
+    }
+
+    /** Rejects the input unless it keeps a rule of its format. */
+    public static void require(boolean kept, String rule) {
+        if (!kept) {
+            throw new MalformedException(rule);
+        }
+    }
+
+    private long readUnsigned() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new MalformedException("a varint is longer than ten bytes");
+    }
+
+    private int advance(int length) {
+        require(length >= 0 && length <= end - position, "the message is cut short");
+        int start = position;
+        position += length;
+        return start;
+    }
+}

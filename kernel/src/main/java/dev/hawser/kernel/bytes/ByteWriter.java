@@ -1,0 +1,124 @@
+package dev.hawser.kernel.bytes;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Encodes values into a growing array. {@link ByteReader} is its mirror. */
+public final class ByteWriter {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] array;
+    private int size;
+
+    public ByteWriter() {
+        this(128);
+    }
+
+    public ByteWriter(int capacity) {
+        array = new byte[capacity];
+    }
+
+    public ByteWriter writeByte(int value) {
+        reserve(1);
+        array[size++] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    /** Writes the constant's position, so an enum on the wire may only grow at its end. */
+    public ByteWriter writeEnum(Enum<?> value) {
+        return writeByte(value.ordinal());
+    }
+
+    /** Writes eight bytes, the most significant first. */
+    public ByteWriter writeLong(long value) {
+        reserve(Long.BYTES);
+        LONGS.set(array, size, value);
+        size += Long.BYTES;
+        return this;
+    }
+
+    /** Writes an unsigned number, seven bits to a byte, the least significant first. */
+    public ByteWriter writeVarint(long value) {
+        long rest = value;
+        while ((rest & ~0x7FL) != 0) {
+            writeByte((int) rest | 0x80);
+            rest >>>= 7;
+        }
+        return writeByte((int) rest);
+    }
+
+    /** Writes a signed number as a zigzag varint. */
+    public ByteWriter writeSigned(long value) {
+        return writeVarint((value << 1) ^ (value >> 63));
+    }
+
+    /** Writes the bytes after their length. */
+    public ByteWriter writeBytes(byte[] bytes) {
+        return writeVarint(bytes.length).writeRaw(bytes);
+    }
+
+    /** Writes the bytes after their length. */
+    public ByteWriter writeSlice(Slice slice) {
+        return writeVarint(slice.length()).writeRaw(slice.array(), slice.offset(), slice.length());
+    }
+
+    public ByteWriter writeString(String text) {
+        return writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Writes the items after their count. */
+    public <T> ByteWriter writeList(Collection<? extends T> items, BiConsumer<T, ByteWriter> writeItem) {
+        writeVarint(items.size());
+        for (T item : items) {
+            writeItem.accept(item, this);
+        }
+        return this;
+    }
+
+    public ByteWriter writeInts(Collection<Integer> numbers) {
+        return writeList(numbers, (Integer number, ByteWriter out) -> out.writeVarint(number));
+    }
+
+    public ByteWriter writeStrings(Collection<String> texts) {
+        return writeList(texts, (String text, ByteWriter out) -> out.writeString(text));
+    }
+
+    public ByteWriter writeRaw(byte[] bytes) {
+        return writeRaw(bytes, 0, bytes.length);
+    }
+
+    public ByteWriter writeRaw(byte[] bytes, int offset, int length) {
+        reserve(length);
+        System.arraycopy(bytes, offset, array, size, length);
+        size += length;
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toArray() {
+        return size == array.length ? array : Arrays.copyOf(array, size);
+    }
+
+    /** Returns what has been written so far, without copying. Later writes do not disturb it. */
+    public Slice toSlice() {
+        return new Slice(array, 0, size);
+    }
+
+    private void reserve(int length) {
+        if (array.length - size < length) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package dev.hawser.kernel.runtime;
+
+/**
+ * A connection between a process and a gateway. It carries whole messages in order until it closes. A link belongs to
+ * one loop: its methods are called there, and so is its listener, though never from within one of its methods.
+ */
+public interface Link {
+    /** Queues a message, which the caller must not change afterwards. A closed link drops it. */
+    void send(byte[] message);
+
+    /** Tells whether enough is queued that the sender should wait for {@link Listener#onDrained}. */
+    boolean isCongested();
+
+    /** Stops or resumes reading, which pushes back on the other end. Messages already read may still arrive. */
+    void setReading(boolean reading);
+
+    /** Sends what it can without waiting, and closes. The listener hears nothing more. */
+    void close();
+
+    /** Hears what happens on a link. */
+    interface Listener {
+        void onMessage(byte[] message);
+
+        /** The link is no longer congested. */
+        void onDrained();
+
+        /** The link could not be made, broke, or was closed by the other end. */
+        void onClosed(String reason);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.hawser.kernel.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread of control, with its clock and randomness. Every piece of protocol state belongs to one loop. Tasks run
+ * one at a time in the order given, and must not block.
+ */
+public interface Loop extends Executor {
+    /** Reads a monotonic clock with an arbitrary origin, which all loops of a process share. Any thread may call it. */
+    long nowMicros();
+
+    /**
+     * Runs the task after the current one, never within the call. Any thread may call it. Posting a flush this way is
+     * how work is batched without a timer.
+     */
+    @Override
+    void execute(Runnable task);
+
+    /** Runs the task once the delay has passed. Any thread may call it. */
+    Timer schedule(long delayMicros, Runnable task);
+
+    /** Returns randomness for use on this loop only. */
+    RandomGenerator random();
+
+    /** Runs the task again and again, a period after each run. The timer must be cancelled on this loop. */
+    default Timer every(long periodMicros, Runnable task) {
+        return RepeatingTimer.start(this, periodMicros, task);
+    }
+}

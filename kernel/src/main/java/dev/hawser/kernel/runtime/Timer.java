@@ -1,0 +1,7 @@
+package dev.hawser.kernel.runtime;
+
+/** A task that waits to run on a {@link Loop}. */
+public interface Timer {
+    /** Called on the timer's loop, guarantees that the task does not run afterwards. */
+    void cancel();
+}

@@ -1,0 +1,32 @@
+package dev.hawser.replication;
+
+import java.util.List;
+
+/** This server's copy of one group's log. All methods are called on the replica's loop. */
+public interface Replica {
+    /** The largest command that {@link #propose} takes. */
+    int MAX_COMMAND_BYTES = 48 << 20;
+
+    /**
+     * Appends a command, between {@link StateMachine#onLead} and {@link StateMachine#onFollow}. Either the command is
+     * applied or {@code onFollow} is called, and neither within this call. The caller bounds what it has in flight.
+     */
+    void propose(byte[] command);
+
+    /** Asks a leader to pass leadership on. It does nothing unless that replica is a voter and has caught up. */
+    void handOver(int server);
+
+    /**
+     * Asks a leader for the next safe step towards having exactly these voters: a newcomer first catches up without a
+     * vote. The caller repeats it until {@link #status} shows the result.
+     */
+    void moveTowards(List<Integer> voters);
+
+    /** An operator's order to vote again without the proof that nothing was lost. It can lose confirmed commits. */
+    void forceRejoin();
+
+    ReplicaStatus status();
+
+    /** Stops the replica, and removes its data from this server. */
+    void discard();
+}

@@ -1,0 +1,31 @@
+package dev.hawser.replication;
+
+import java.util.List;
+
+/**
+ * What a replica knows of itself and its group.
+ *
+ * @param leader the leader's server, or 0 if none is known
+ * @param voters the committed voters
+ * @param learners the members that do not vote yet
+ * @param waitingFor while rejoining, the servers that it has yet to hear from
+ */
+public record ReplicaStatus(
+        Role role,
+        int term,
+        int leader,
+        long appliedIndex,
+        List<Integer> voters,
+        List<Integer> learners,
+        List<Integer> waitingFor) {
+
+    /** What a replica may do. */
+    public enum Role {
+        /** It has restarted, and may not vote until it has caught up. */
+        REJOINING,
+        FOLLOWER,
+        LEADER,
+        /** Its disk failed, or it was removed from the group. */
+        STOPPED
+    }
+}

@@ -1,0 +1,42 @@
+package dev.hawser.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Replica} keeps up to date. All methods are called on the replica's loop, unless they say otherwise. */
+public interface StateMachine {
+    /**
+     * Applies a command that is durable on a majority. Every replica gets the same commands with the same indexes,
+     * which rise but may skip.
+     */
+    void apply(long index, byte[] command);
+
+    /** Freezes the state cheaply. The checkpoint is then read on another loop while commands go on being applied. */
+    Checkpoint checkpoint();
+
+    /** Starts building a state from a checkpoint, beside the current one. */
+    Restore restore();
+
+    /**
+     * This replica leads, and has applied everything that earlier leaders committed. Until {@link #onFollow}, the only
+     * commands applied are those that it proposes, in their order, with none left out.
+     */
+    void onLead(int term);
+
+    /** This replica no longer leads. What it proposed may or may not be applied later. */
+    void onFollow();
+
+    /** A frozen state, read once. */
+    interface Checkpoint {
+        /** Returns the next chunk, of about a megabyte, or null at the end. Called on a background loop. */
+        byte @Nullable [] nextChunk();
+    }
+
+    /** A state being built. If it is abandoned, the current state stays. */
+    interface Restore {
+        /** Takes the checkpoint's chunks in order. Called on a background loop. */
+        void accept(byte[] chunk);
+
+        /** Replaces the current state with the one built, which is as of the index. */
+        void install(long index);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.hawser.replication.world;
+
+import dev.hawser.kernel.runtime.Loop;
+
+/**
+ * Carries messages between the servers of one cluster, a server's own included.
+ *
+ * <p>Delivery is a best effort. A message may be lost, delayed, doubled or overtaken, though each is rare. It is never
+ * damaged. The queue towards each mailbox is bounded, and drops what does not fit.
+ */
+public interface Mesh {
+    /** The largest message that {@link #send} carries. */
+    int MAX_MESSAGE_BYTES = 96 << 20;
+
+    /** Returns this server's id. */
+    int self();
+
+    /** Sends a message, which nobody changes afterwards. Any loop may call it. */
+    void send(Mailbox to, byte[] message);
+
+    /** Delivers the messages for one of this server's mailboxes on the loop. Until then they are dropped. */
+    void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver);
+
+    void close(Mailbox.Kind kind, int number);
+
+    /** Takes the messages of a mailbox. */
+    interface Receiver {
+        /** Takes one message. Throwing {@code MalformedException} drops the connection that it came on. */
+        void receive(int fromServer, byte[] message);
+    }
+}
