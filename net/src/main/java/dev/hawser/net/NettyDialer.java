@@ -1,0 +1,57 @@
+package dev.hawser.net;
+
+import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.net.channel.Addresses;
+import dev.hawser.net.channel.Failures;
+import dev.hawser.net.channel.Framing;
+import dev.hawser.net.channel.MessageDecoder;
+import dev.hawser.net.channel.Preamble;
+import dev.hawser.net.channel.Sockets;
+import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Makes links over TCP, with or without TLS. Used on its loop only. */
+public final class NettyDialer implements Dialer {
+    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+    private final NettyLoop loop;
+    private final @Nullable SSLContext tls;
+
+    /** Makes a dialer that uses TLS if given a context, and then checks servers' names against their certificates. */
+    public NettyDialer(NettyLoop loop, @Nullable SSLContext tls) {
+        this.loop = loop;
+        this.tls = tls;
+    }
+
+    @Override
+    public Link dial(String address, Link.Listener listener) {
+        var link = new NettyLink(loop, Framing.LENGTH);
+        link.listen(listener);
+        try {
+            connect(Addresses.parse(address), link);
+        } catch (IllegalArgumentException wrongAddress) {
+            link.breakOff(Failures.describe(wrongAddress));
+        }
+        return link;
+    }
+
+    private void connect(InetSocketAddress address, NettyLink link) {
+        ChannelFuture connecting = Sockets.connect(loop.eventLoop(), address, CONNECT_TIMEOUT_MILLIS, pipeline -> {
+            if (tls != null) {
+                pipeline.addLast(Tls.clientHandler(tls, address));
+            }
+            pipeline.addLast(new MessageDecoder(Framing.LENGTH, NettyLink.MAX_MESSAGE_BYTES), link);
+        });
+        connecting.addListener(result -> {
+            if (result.isSuccess()) {
+                connecting.channel().writeAndFlush(Preamble.CLIENT.toBuffer());
+                link.startSending();
+            } else {
+                link.breakOff(Failures.describe(result.cause()));
+            }
+        });
+    }
+}

@@ -1,0 +1,151 @@
+package dev.hawser.net;
+
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.net.channel.Failures;
+import dev.hawser.net.channel.Framing;
+import dev.hawser.net.channel.Outbox;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A link over a channel, as the last handler of a pipeline that hands it whole messages.
+ *
+ * <p>Callers are expected to respect {@link #isCongested}. One that queues far beyond it loses the link.
+ */
+public final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
+    /** The largest message that a link carries. */
+    public static final int MAX_MESSAGE_BYTES = 40 << 20;
+
+    private static final long CONGESTED_ABOVE_BYTES = 512 << 10;
+    private static final long DRAINED_BELOW_BYTES = 128 << 10;
+    private static final long MAX_QUEUED_BYTES = 512 << 20;
+
+    private final NettyLoop loop;
+    private final Outbox outbox;
+    private @Nullable Listener listener;
+    private @Nullable Channel channel;
+    private boolean reading = true;
+    private boolean congested;
+    private boolean closed;
+
+    public NettyLink(NettyLoop loop, Framing framing) {
+        this.loop = loop;
+        this.outbox = new Outbox(loop, framing, this::reportIfDrained);
+    }
+
+    /** Names the listener, before the first message is read. */
+    public void listen(Listener listener) {
+        if (!closed) {
+            this.listener = listener;
+        }
+    }
+
+    /** Lets out what was queued, now that the channel is ready for messages. */
+    public void startSending() {
+        if (channel != null) {
+            outbox.sendTo(channel);
+        }
+    }
+
+    @Override
+    public void send(byte[] message) {
+        if (closed) {
+            return;
+        }
+        outbox.add(0, message);
+        congested |= outbox.queuedBytes() > CONGESTED_ABOVE_BYTES;
+        if (outbox.queuedBytes() > MAX_QUEUED_BYTES) {
+            breakOff("the other end does not read what is sent");
+        }
+    }
+
+    @Override
+    public boolean isCongested() {
+        return congested;
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        this.reading = reading;
+        if (channel != null) {
+            channel.config().setAutoRead(reading);
+        }
+    }
+
+    @Override
+    public void close() {
+        listener = null;
+        outbox.flush();
+        closeChannel();
+    }
+
+    /** Closes the link, and tells the listener why in a later task, as this may run within one of its own calls. */
+    void breakOff(String reason) {
+        if (!closed) {
+            closeChannel();
+            loop.execute(() -> {
+                Listener told = listener;
+                listener = null;
+                if (told != null) {
+                    told.onClosed(reason);
+                }
+            });
+        }
+    }
+
+    private void closeChannel() {
+        closed = true;
+        outbox.clear();
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private void reportIfDrained() {
+        if (congested && !closed && listener != null && outbox.queuedBytes() < DRAINED_BELOW_BYTES) {
+            congested = false;
+            listener.onDrained();
+        }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
+        setReading(reading);
+        if (closed) {
+            closeChannel();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (!closed && listener != null) {
+                listener.onMessage((byte[]) message);
+            }
+        } catch (MalformedException malformed) {
+            breakOff(Failures.describe(malformed));
+        } catch (Throwable bug) {
+            loop.fail(bug);
+            breakOff(Failures.describe(bug));
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        outbox.flushSoon();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        breakOff("closed by the other end");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        breakOff(Failures.describe(failure));
+    }
+}

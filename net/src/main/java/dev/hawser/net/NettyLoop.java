@@ -1,0 +1,112 @@
+package dev.hawser.net;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A loop on a thread of its own, which also serves the sockets that belong to the loop. */
+public final class NettyLoop implements Loop, AutoCloseable {
+    private static final long ORIGIN_NANOS = System.nanoTime();
+    private static final long CLOSE_WAIT_SECONDS = 10;
+
+    private final TurnTakingEventLoop eventLoop;
+    private final Consumer<Throwable> onFailure;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private volatile boolean closed;
+
+    /**
+     * Makes a loop, whose daemon thread starts with the first task.
+     *
+     * @param onFailure is told, on the loop, of whatever a task or listener throws
+     */
+    public NettyLoop(String threadName, Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
+        this.eventLoop = new TurnTakingEventLoop(body -> new LoopThread(this, body, threadName), onFailure);
+    }
+
+    /** Returns the loop that the caller runs on, if any. */
+    public static @Nullable NettyLoop current() {
+        return Thread.currentThread() instanceof LoopThread thread ? thread.loop : null;
+    }
+
+    /** Tells whether the caller runs on this loop, where it must not block. */
+    public boolean isCurrent() {
+        return eventLoop.inEventLoop();
+    }
+
+    /** Returns the event loop with which this loop's channels are registered. */
+    public EventLoop eventLoop() {
+        return eventLoop;
+    }
+
+    /** Returns how many tasks are waiting. Any thread may call it. */
+    public int backlog() {
+        return eventLoop.pendingTasks();
+    }
+
+    /** Reports what protocol code threw from within a channel's handler, where Netty would swallow it. */
+    public void fail(Throwable failure) {
+        onFailure.accept(failure);
+    }
+
+    @Override
+    public long nowMicros() {
+        return (System.nanoTime() - ORIGIN_NANOS) / 1_000;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            if (!closed) {
+                eventLoop.execute(task);
+            }
+        } catch (RejectedExecutionException closedMeanwhile) {
+            // A closed loop drops its tasks, as a stopped process would.
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayMicros, Runnable task) {
+        try {
+            Future<?> scheduled =
+                    eventLoop.schedule(() -> eventLoop.runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
+            return () -> scheduled.cancel(false);
+        } catch (RejectedExecutionException alreadyClosed) {
+            return () -> {};
+        }
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    /** Runs the tasks already given, closes the loop's sockets and ends its thread. Waits, unless called on a loop. */
+    @Override
+    public void close() {
+        closed = true;
+        var ended = eventLoop.shutdownGracefully(0, CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
+        if (current() == null) {
+            ended.awaitUninterruptibly(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    private static final class LoopThread extends FastThreadLocalThread {
+        final NettyLoop loop;
+
+        LoopThread(NettyLoop loop, Runnable body, String name) {
+            super(body, name);
+            this.loop = loop;
+            setDaemon(true);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.hawser.net;
+
+import dev.hawser.net.channel.Sockets;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+
+/**
+ * A Netty event loop that returns to its sockets and timers promptly.
+ *
+ * <p>Netty runs tasks for up to a second before it polls again, and reads the clock only after every 64th. Work that
+ * yields by posting its next slice would so hold up every message. Here a turn runs the tasks that were waiting when it
+ * began, and goes on to their successors only for a short while.
+ */
+final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
+    private static final long TURN_NANOS = 250_000;
+
+    private final Consumer<Throwable> onFailure;
+
+    TurnTakingEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
+        super(null, threads, Sockets.ioHandlers());
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    protected boolean runAllTasks(long unusedTimeoutNanos) {
+        long startNanos = ticker().nanoTime();
+        for (Runnable due = pollScheduledTask(startNanos); due != null; due = pollScheduledTask(startNanos)) {
+            runGuarded(due);
+        }
+        int owed = pendingTasks();
+        boolean ranAny = owed > 0;
+        while (owed-- > 0 || ticker().nanoTime() - startNanos < TURN_NANOS) {
+            Runnable task = pollTask();
+            if (task == null) {
+                break;
+            }
+            runGuarded(task);
+        }
+        afterRunningAllTasks();
+        return ranAny;
+    }
+
+    void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable failure) {
+            onFailure.accept(failure);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package dev.hawser.net.channel;
+
+import io.netty.resolver.AddressResolver;
+import io.netty.resolver.AddressResolverGroup;
+import io.netty.resolver.InetNameResolver;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Asks the system's resolver, which blocks, on threads that exist only while there are names to look up. */
+final class BackgroundResolver extends InetNameResolver {
+    static final AddressResolverGroup<InetSocketAddress> GROUP = new AddressResolverGroup<>() {
+        @Override
+        protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
+            return new BackgroundResolver(loop).asAddressResolver();
+        }
+    };
+
+    private static final int THREADS = 4;
+    private static final int MAX_WAITING = 4096;
+    private static final Executor LOOKUPS = newPool();
+
+    private BackgroundResolver(EventExecutor loop) {
+        super(loop);
+    }
+
+    private static Executor newPool() {
+        var pool = new ThreadPoolExecutor(
+                THREADS,
+                THREADS,
+                1,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_WAITING),
+                new DefaultThreadFactory("hawser-dns", true));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    @Override
+    protected void doResolve(String host, Promise<InetAddress> promise) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        if (literal != null) {
+            promise.trySuccess(literal);
+        } else {
+            lookUp(host, promise, addresses -> addresses.get(0));
+        }
+    }
+
+    @Override
+    protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
+        lookUp(host, promise, addresses -> addresses);
+    }
+
+    private static <T> void lookUp(String host, Promise<T> promise, Function<List<InetAddress>, T> choose) {
+        LOOKUPS.execute(() -> {
+            try {
+                promise.trySuccess(choose.apply(List.of(InetAddress.getAllByName(host))));
+            } catch (UnknownHostException unknown) {
+                promise.tryFailure(unknown);
+            }
+        });
+    }
+}

@@ -1,0 +1,103 @@
+package dev.hawser.net.channel;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Cuts a channel's bytes into messages. A length is only a claim, so a message's array grows with the bytes that really
+ * arrive. After a wrong length or a refusal it reports an exception, and ignores the rest.
+ */
+public final class MessageDecoder extends ChannelInboundHandlerAdapter {
+    private static final byte[] EMPTY = {};
+
+    private final Framing framing;
+    private final int maxBytes;
+    private int nextMaxBytes;
+
+    private long header;
+    private int headerFilled;
+    private boolean refusal;
+    private int length;
+    private byte[] body = EMPTY;
+    private int filled;
+    private boolean failed;
+
+    public MessageDecoder(Framing framing, int maxBytes) {
+        this(framing, maxBytes, maxBytes);
+    }
+
+    /** Makes a decoder that holds a stranger's first message to a lower limit than the rest. */
+    public MessageDecoder(Framing framing, int firstMaxBytes, int maxBytes) {
+        this.framing = framing;
+        this.nextMaxBytes = firstMaxBytes;
+        this.maxBytes = maxBytes;
+    }
+
+    /** Tells whether some of a message has arrived, but not all. */
+    public boolean isMidMessage() {
+        return headerFilled > 0;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws IOException {
+        ByteBuf in = (ByteBuf) bytes;
+        try {
+            while (!failed && readHeader(in) && readBody(in)) {
+                context.fireChannelRead(takeMessage());
+            }
+        } catch (IOException failure) {
+            failed = true;
+            throw failure;
+        } finally {
+            in.release();
+        }
+    }
+
+    private boolean readHeader(ByteBuf in) throws ProtocolException {
+        if (headerFilled == framing.headerBytes()) {
+            return true;
+        }
+        for (; headerFilled < framing.headerBytes(); headerFilled++) {
+            if (!in.isReadable()) {
+                return false;
+            }
+            header = header << Byte.SIZE | in.readUnsignedByte();
+        }
+        int word = (int) (framing == Framing.LENGTH_AND_TAG ? header >>> Integer.SIZE : header);
+        refusal = (word & Framing.REFUSAL_BIT) != 0;
+        length = word & ~Framing.REFUSAL_BIT;
+        int limit = refusal ? Framing.MAX_REFUSAL_BYTES : nextMaxBytes;
+        if (length > limit) {
+            throw new ProtocolException("the other end may not be Hawser: it announced a message of " + length
+                    + " bytes, and the limit is " + limit);
+        }
+        return true;
+    }
+
+    private boolean readBody(ByteBuf in) {
+        int arrived = Math.min(in.readableBytes(), length - filled);
+        if (filled + arrived > body.length) {
+            body = Arrays.copyOf(body, Math.min(length, Math.max(filled + arrived, 2 * body.length)));
+        }
+        in.readBytes(body, filled, arrived);
+        filled += arrived;
+        return filled == length;
+    }
+
+    private Object takeMessage() throws RefusedException {
+        if (refusal) {
+            throw new RefusedException(new String(body, StandardCharsets.UTF_8));
+        }
+        Object message = framing == Framing.LENGTH_AND_TAG ? new Tagged((int) header, body) : body;
+        body = EMPTY;
+        filled = 0;
+        headerFilled = 0;
+        nextMaxBytes = maxBytes;
+        return message;
+    }
+}

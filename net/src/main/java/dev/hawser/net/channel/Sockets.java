@@ -1,0 +1,57 @@
+package dev.hawser.net.channel;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** Makes sockets: with epoll where it is available, as its timers are finer than a millisecond, and else with NIO. */
+public final class Sockets {
+    private static final boolean EPOLL = Epoll.isAvailable();
+
+    private Sockets() {}
+
+    public static IoHandlerFactory ioHandlers() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    public static ServerChannel newListener() {
+        return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    /** Starts connecting. A host name is looked up off the loop. */
+    public static ChannelFuture connect(
+            EventLoop loop, InetSocketAddress address, int timeoutMillis, Consumer<ChannelPipeline> addHandlers) {
+        return new Bootstrap()
+                .group(loop)
+                .channelFactory(Sockets::newSocket)
+                .resolver(BackgroundResolver.GROUP)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        addHandlers.accept(channel.pipeline());
+                    }
+                })
+                .connect(address);
+    }
+
+    private static Channel newSocket() {
+        return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+}

@@ -1,0 +1,75 @@
+package dev.hawser.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.runtime.Timer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class NettyLoopTest {
+    private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    private final NettyLoop loop = new NettyLoop("test", events::add);
+
+    @AfterEach
+    void close() {
+        loop.close();
+    }
+
+    @Test
+    void failuresOfTasksAndTimersReachTheHandler() throws Exception {
+        var failure = new AssertionError("broken");
+        Runnable failing = () -> {
+            throw failure;
+        };
+        loop.execute(failing);
+        loop.schedule(100, failing);
+
+        assertThat(List.of(events.take(), events.take())).containsOnly(failure);
+    }
+
+    @Test
+    void aTimerCancelledInTheTurnThatItIsDueDoesNotRun() throws Exception {
+        loop.execute(() -> {
+            var timers = new ArrayList<Timer>();
+            loop.schedule(0, () -> timers.get(0).cancel());
+            timers.add(loop.schedule(0, () -> events.add("cancelled")));
+            loop.schedule(1_000, () -> events.add("later"));
+        });
+
+        assertThat(events.take()).isEqualTo("later");
+    }
+
+    @Test
+    void endlessWorkStarvesNeitherTimersNorClosing() throws Exception {
+        loop.execute(this::workForever);
+        loop.schedule(1_000, () -> events.add("timer"));
+
+        assertThat(events.take()).isEqualTo("timer");
+        loop.close();
+        assertThat(loop.eventLoop().isTerminated()).isTrue();
+    }
+
+    @Test
+    void manyClientsShareAFewLoopsThatEndWithTheLastClient() throws Exception {
+        List<NettyLoop> leased =
+                Stream.generate(ClientLoops::acquire).limit(200).toList();
+        assertThat(new HashSet<>(leased)).hasSizeBetween(2, 8);
+
+        leased.forEach(ClientLoops::release);
+        assertThat(leased.get(0).eventLoop().awaitTermination(20, TimeUnit.SECONDS))
+                .isTrue();
+    }
+
+    private void workForever() {
+        loop.execute(this::workForever);
+    }
+}
