@@ -1,0 +1,17 @@
+package dev.hawser;
+
+/** Why a transaction was aborted. */
+public enum AbortReason {
+    /** It lost to other transactions until its deadline. */
+    CONFLICT,
+    /** The guard of an {@link Update} did not hold, or the object to update was absent. The body is not run again. */
+    GUARD_FAILED,
+    /** A {@link SharedCounter} would have left its bounds. The body is not run again. */
+    OUT_OF_BOUNDS,
+    /** It called {@link Transaction#awaitChange}, and nothing that it read changed by the deadline. */
+    NOTHING_CHANGED,
+    /** It needed an object whose latest commit stayed in doubt until the deadline. */
+    IN_DOUBT,
+    /** {@link Hawser#resolve} was called for it before it could commit. */
+    FENCED
+}

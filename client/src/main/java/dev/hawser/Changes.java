@@ -1,0 +1,18 @@
+package dev.hawser;
+
+import java.util.List;
+
+/**
+ * What happened between two snapshots of a watcher. As a change set it always covers every object that differs between
+ * them, including all objects of a share that was opened meanwhile.
+ */
+public interface Changes extends ChangeSet {
+    /**
+     * Returns whether these are merged changes, which {@link #commits} does not account for: on the first call, when a
+     * share was opened, or after the watcher or its process fell behind.
+     */
+    boolean isCatchUp();
+
+    /** Returns whole commits in their serial order: all of them, unless this is a catch-up. */
+    List<Commit> commits();
+}

@@ -1,0 +1,14 @@
+package dev.hawser;
+
+/**
+ * The object on which a transaction failed.
+ *
+ * @param key the collection's name and the object's key, as in {@code slots/A-12-3}
+ * @param label the {@linkplain TransactionOptions#labelled label} of the transaction that failed, or empty
+ */
+public record Conflict(String share, String key, String label) {
+    @Override
+    public String toString() {
+        return (label.isEmpty() ? "" : "'" + label + "' ") + "on " + key + " in share " + share;
+    }
+}

@@ -1,0 +1,193 @@
+package dev.hawser;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's connection to a cluster, and its live copy of the shares that it has opened.
+ *
+ * <pre>{@code
+ * try (Hawser hawser = Hawser.connect("port-1:7400,port-2:7400")) {
+ *     SharedMap<String, Slot> slots = hawser.create("yard/A").map("slots", Slot.class);
+ *     hawser.run(tx -> slots.put(tx, "A-12-3", Slot.EMPTY));
+ *     Slot slot = hawser.read(snapshot -> slots.get(snapshot, "A-12-3"));
+ * }
+ * }</pre>
+ *
+ * <p>It reconnects and resumes by itself, and is safe for use by many threads. Methods that return a future never
+ * block. Their futures may complete on the connection's own thread, so stages that depend on them must not block.
+ * Calls other than transactions wait for the cluster until the default deadline, and then fail with {@link
+ * UnavailableException}. An interrupt ends a wait as the deadline would, and leaves the thread's flag set.
+ */
+public interface Hawser extends AutoCloseable {
+    /**
+     * Connects with default settings, blocking until a gateway answers.
+     *
+     * @param addresses one or more gateways as {@code host:port}, separated by commas
+     * @throws UnavailableException if none answers within the connect timeout
+     */
+    static Hawser connect(String addresses) {
+        return builder(addresses).connect();
+    }
+
+    /** Starts a connection with settings of its own. */
+    static HawserBuilder builder(String addresses) {
+        return new HawserBuilder(addresses);
+    }
+
+    /**
+     * Opens a share, blocking until its copy is in this process's view. Opening a share that is open gives the same
+     * handle.
+     *
+     * @throws NoSuchShareException if it was never created
+     */
+    default Share open(String name) {
+        return open(List.of(name)).get(0);
+    }
+
+    /** Opens several shares together, as {@link #open(String)} does, and returns them in the order named. */
+    List<Share> open(List<String> names);
+
+    /** Does what {@link #open(List)} does, without blocking. */
+    CompletableFuture<List<Share>> openAsync(List<String> names);
+
+    /** Creates the share unless it exists, and opens it. Blocks. */
+    default Share create(String name) {
+        return create(List.of(name)).get(0);
+    }
+
+    /** Creates those of the shares that don't exist, opens all, and returns them in the order named. Blocks. */
+    List<Share> create(List<String> names);
+
+    /** Does what {@link #create(List)} does, without blocking. */
+    CompletableFuture<List<Share>> createAsync(List<String> names);
+
+    /** Asks the cluster for the names of the shares that start with the prefix, in order. Blocks. */
+    List<String> list(String prefix);
+
+    /**
+     * Runs a transaction, and returns its body's value once the commit is durable and in this process's view.
+     *
+     * <p>The body runs on the calling thread, against one snapshot. After a conflict it <b>runs again</b> on a fresher
+     * one, until the deadline, so it must have no effect outside the transaction. If it throws, nothing is written and
+     * the exception reaches the caller. A body that writes nothing is still checked by the cluster, so it returns the
+     * latest committed state, which {@link #read} does not promise.
+     *
+     * @throws AbortedException if it was not applied, because a guard failed or it lost until the deadline
+     * @throws RefusedException if it was not applied, because the cluster was out of reach or would not take it
+     * @throws OutcomeUnknownException if it may have been applied; {@link #resolve} tells
+     */
+    default <T extends @Nullable Object> T transact(Function<Transaction, T> body) throws OutcomeUnknownException {
+        return transact(TransactionOptions.DEFAULT, body);
+    }
+
+    /** Does what {@link #transact(Function)} does, with options. */
+    default <T extends @Nullable Object> T transact(TransactionOptions options, Function<Transaction, T> body)
+            throws OutcomeUnknownException {
+        return tryTransact(options, body).orThrow();
+    }
+
+    /** Does what {@link #transact(Function)} does, for a body that has no value. */
+    default void run(Consumer<Transaction> body) throws OutcomeUnknownException {
+        run(TransactionOptions.DEFAULT, body);
+    }
+
+    /** Does what {@link #run(Consumer)} does, with options. */
+    default void run(TransactionOptions options, Consumer<Transaction> body) throws OutcomeUnknownException {
+        tryTransact(options, withoutValue(body)).orThrow();
+    }
+
+    /** Does what {@link #transact(Function)} does, but returns every outcome as a value. Only the body can throw. */
+    <T extends @Nullable Object> Outcome<T> tryTransact(TransactionOptions options, Function<Transaction, T> body);
+
+    /**
+     * Starts a transaction and returns at once. Many may be in flight, and they commit in no promised order. The body
+     * runs, and runs again after a conflict, on {@linkplain HawserBuilder#executor the connection's executor}. The future
+     * fails only if the body throws. Cancelling it does not stop the transaction.
+     */
+    default <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(Function<Transaction, T> body) {
+        return transactAsync(TransactionOptions.DEFAULT, body);
+    }
+
+    /** Does what {@link #transactAsync(Function)} does, with options. */
+    <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(
+            TransactionOptions options, Function<Transaction, T> body);
+
+    /** Does what {@link #transactAsync(Function)} does, for a body that has no value. */
+    default CompletableFuture<Outcome<@Nullable Void>> runAsync(Consumer<Transaction> body) {
+        return runAsync(TransactionOptions.DEFAULT, body);
+    }
+
+    /** Does what {@link #runAsync(Consumer)} does, with options. */
+    default CompletableFuture<Outcome<@Nullable Void>> runAsync(
+            TransactionOptions options, Consumer<Transaction> body) {
+        return transactAsync(options, withoutValue(body));
+    }
+
+    /**
+     * Mints an id without asking the cluster, so that it can be stored before {@linkplain TransactionOptions#withId its
+     * transaction} starts. It serves one transaction, which should start soon: outcomes are kept from the id's birth.
+     */
+    TransactionId newTransactionId();
+
+    /**
+     * Finds out what became of a transaction of any process, also one that has died. If it has not committed, this makes
+     * sure that it never will. Blocks; at the deadline the answer is {@link Resolution.Unknown}.
+     */
+    Resolution resolve(TransactionId id);
+
+    /** Does what {@link #resolve} does, without blocking. */
+    CompletableFuture<Resolution> resolveAsync(TransactionId id);
+
+    /** Returns this process's newest snapshot. It needs no server, never blocks, and may be held for any time. */
+    Snapshot snapshot();
+
+    /** Runs the block once, on the calling thread, against the newest {@link #snapshot}. */
+    default <T extends @Nullable Object> T read(Function<Snapshot, T> block) {
+        return block.apply(snapshot());
+    }
+
+    /**
+     * Tells the watcher of every change to the open shares, in whole commits and in order. Calls are made on the
+     * executor, one at a time. The first has the current snapshot, as a catch-up. A watcher that falls behind gets
+     * {@linkplain Changes#isCatchUp a catch-up} in place of what it missed, and holds nobody up. An exception from it is
+     * logged, and it stays subscribed.
+     */
+    Subscription watch(Executor executor, Watcher watcher);
+
+    /**
+     * Runs a read-only block now, and again whenever something that it last read has changed, and gives each result to
+     * the listener. Both run on the executor, one at a time. Changes that come close together may cause one run.
+     */
+    <T extends @Nullable Object> Subscription liveQuery(
+            Executor executor, Function<Snapshot, T> query, Consumer<? super T> listener);
+
+    /** Returns the state of the connection now. */
+    ConnectionState state();
+
+    /** Tells the listener the current state and then each new one, on the executor, one at a time. */
+    Subscription watchState(Executor executor, Consumer<ConnectionState> listener);
+
+    /**
+     * Runs an operator's command, such as {@code status}, and returns its answer as JSON. Blocks.
+     *
+     * @param argumentsJson a JSON object, {@code {}} if the command takes nothing
+     * @throws HawserException with the cluster's explanation, if the command fails
+     */
+    String admin(String command, String argumentsJson);
+
+    /** Disconnects for good. Transactions in flight end as refused or unknown. Held snapshots stay readable. */
+    @Override
+    void close();
+
+    private static Function<Transaction, @Nullable Void> withoutValue(Consumer<Transaction> body) {
+        return tx -> {
+            body.accept(tx);
+            return null;
+        };
+    }
+}

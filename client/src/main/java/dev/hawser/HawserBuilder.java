@@ -1,0 +1,107 @@
+package dev.hawser;
+
+import dev.hawser.client.ClientSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a connection. Each method rejects a bad value at once. Not for use by several threads. */
+public final class HawserBuilder {
+    private final List<String> addresses;
+    private Duration deadline = Duration.ofSeconds(10);
+    private Duration connectTimeout = Duration.ofSeconds(10);
+    private Supplier<String> token = () -> "";
+    private boolean tls;
+    private @Nullable Path trustedCertificates;
+    private Executor executor = ForkJoinPool.commonPool();
+
+    HawserBuilder(String addresses) {
+        this.addresses = Arrays.stream(addresses.split(",", -1))
+                .map(address -> requireAddress(address.strip()))
+                .toList();
+    }
+
+    /** Sets how long a transaction or other call may take, reruns included. The default is 10 seconds. */
+    public HawserBuilder deadline(Duration deadline) {
+        this.deadline = requirePositive(deadline, "deadline");
+        return this;
+    }
+
+    /** Sets how long {@link #connect} tries. The default is 10 seconds. Later reconnects never give up. */
+    public HawserBuilder connectTimeout(Duration timeout) {
+        this.connectTimeout = requirePositive(timeout, "connect timeout");
+        return this;
+    }
+
+    /**
+     * Sets the source of signed access tokens. It is asked for each new connection, and again before a token expires.
+     * It may be called on any thread, and should answer at once.
+     */
+    public HawserBuilder token(Supplier<String> token) {
+        this.token = Objects.requireNonNull(token);
+        return this;
+    }
+
+    /** Uses TLS, and trusts the authorities that the JVM trusts. */
+    public HawserBuilder tls() {
+        this.tls = true;
+        return this;
+    }
+
+    /** Uses TLS, and trusts only the certificates in a PEM file. */
+    public HawserBuilder trust(Path certificates) {
+        if (!Files.isReadable(certificates)) {
+            throw new IllegalArgumentException("Cannot read " + certificates
+                    + ". Name a PEM file with the certificate of the cluster's authority.");
+        }
+        this.trustedCertificates = certificates;
+        return tls();
+    }
+
+    /**
+     * Sets where the bodies of asynchronous transactions run. The default is the common fork-join pool. {@code
+     * Runnable::run} saves a handoff, but runs bodies on the connection's own thread, where they must be brief.
+     */
+    public HawserBuilder executor(Executor executor) {
+        this.executor = Objects.requireNonNull(executor);
+        return this;
+    }
+
+    /**
+     * Connects, blocking until a gateway answers.
+     *
+     * @throws UnavailableException if none answers within the connect timeout
+     * @throws AccessDeniedException if the cluster rejects the token
+     */
+    public Hawser connect() {
+        ClientSettings settings =
+                new ClientSettings(addresses, deadline, connectTimeout, token, tls, trustedCertificates, executor);
+        throw new UnavailableException("No transport can reach " + settings.addresses());
+    }
+
+    static Duration requirePositive(Duration duration, String what) {
+        if (duration.isNegative() || duration.isZero()) {
+            throw new IllegalArgumentException("The " + what + " must be longer than zero, not " + duration + ".");
+        }
+        return duration;
+    }
+
+    private static String requireAddress(String address) {
+        int colon = address.lastIndexOf(':');
+        String digits = address.substring(colon + 1);
+        int port = digits.matches("[0-9]{1,5}") ? Integer.parseInt(digits) : 0;
+        if (colon < 1 || port < 1 || port > 65_535 || address.contains("/")) {
+            throw new IllegalArgumentException("'" + address
+                    + "' is not a gateway's address. Write host:port, with commas between several, "
+                    + "as in \"port-1:7400,port-2:7400\".");
+        }
+        return address;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.hawser;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a transaction ended.
+ *
+ * @param <T> the type of its body's value
+ */
+public sealed interface Outcome<T extends @Nullable Object> {
+    /** Returns the transaction's id. */
+    TransactionId id();
+
+    /**
+     * Returns the body's value if the transaction committed.
+     *
+     * @throws AbortedException if it was aborted
+     * @throws RefusedException if it was refused
+     * @throws OutcomeUnknownException if it may have committed
+     */
+    T orThrow() throws OutcomeUnknownException;
+
+    /**
+     * It is durable, and will never be lost.
+     *
+     * @param time its place in the serial order: a snapshot holds it if the snapshot's time is at least this
+     * @param attempts how many times the body ran
+     * @param inView whether this process's view holds it; false only with {@link TransactionOptions#untilDurable}, or if
+     *     the view could not catch up by the deadline
+     * @param value what the last run of the body returned
+     */
+    record Committed<T extends @Nullable Object>(TransactionId id, long time, int attempts, boolean inView, T value)
+            implements Outcome<T> {
+        @Override
+        public T orThrow() {
+            return value;
+        }
+    }
+
+    /**
+     * It was not applied and never will be, because of what other transactions did or did not do.
+     *
+     * @param attempts how many times the body ran
+     * @param conflict the object on which it last failed, if one is to blame
+     */
+    record Aborted<T extends @Nullable Object>(
+            TransactionId id,
+            AbortReason reason,
+            int attempts,
+            @Nullable Conflict conflict) implements Outcome<T> {
+        @Override
+        public T orThrow() {
+            throw new AbortedException(id, reason, attempts, conflict);
+        }
+    }
+
+    /**
+     * It was not applied and never will be, because the cluster could not or would not take it.
+     *
+     * @param message what happened, and what to do
+     */
+    record Refused<T extends @Nullable Object>(TransactionId id, RefusalReason reason, String message)
+            implements Outcome<T> {
+        @Override
+        public T orThrow() {
+            throw new RefusedException(id, reason, message);
+        }
+    }
+
+    /** It left this process and no answer came, so it may have been applied. {@link Hawser#resolve} tells. */
+    record Unknown<T extends @Nullable Object>(TransactionId id) implements Outcome<T> {
+        @Override
+        public T orThrow() throws OutcomeUnknownException {
+            throw new OutcomeUnknownException(id);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.hawser;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shows any share as JSON, without the classes that wrote it. */
+public interface ShareInspector {
+    /** Returns the names of the collections that are not empty, in order. */
+    List<String> collections(ReadContext context);
+
+    /** Returns a collection's objects, in the collection's own order. */
+    List<Item> items(ReadContext context, String collection);
+
+    /** Returns the object whose key has this text, or null. */
+    @Nullable
+    Item item(ReadContext context, String collection, String key);
+
+    /** Returns the objects of this share that the changes touched, as they are in the context. */
+    List<Item> changedItems(ReadContext context, ChangeSet changes);
+
+    /**
+     * One stored object.
+     *
+     * @param key its key as text, which is empty for a counter and for the order of a list
+     * @param json its value, or null if it has been deleted
+     */
+    record Item(String collection, String key, @Nullable String json) {}
+}

@@ -1,0 +1,62 @@
+package dev.hawser;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values in an order of the application's choosing, each under an id that the application gives it.
+ *
+ * <p>Places are named by element, never by position, so every change of order is blind: it is carried out on the list as
+ * it stands when the leader orders the commit. An element's value and its place are apart, so changing one never
+ * conflicts with changing the other.
+ */
+public interface SharedList<V> extends SharedCollection {
+    /** Puts an element at the end. An element with that id is replaced. Blind. */
+    void append(Transaction tx, String id, V value);
+
+    /** Puts an element before the anchor, or at the end if the anchor is gone. An element with that id is replaced. Blind. */
+    void insertBefore(Transaction tx, String anchor, String id, V value);
+
+    /** Puts an element after the anchor, or at the end if the anchor is gone. An element with that id is replaced. Blind. */
+    void insertAfter(Transaction tx, String anchor, String id, V value);
+
+    /** Moves an element before the anchor. Does nothing if either is gone. Blind. */
+    void moveBefore(Transaction tx, String id, String anchor);
+
+    /** Moves an element after the anchor. Does nothing if either is gone. Blind. */
+    void moveAfter(Transaction tx, String id, String anchor);
+
+    /** Removes an element. Does nothing if it is gone. Blind. */
+    void remove(Transaction tx, String id);
+
+    /** Returns an element's value, or null if it is gone. Does not read the order. */
+    @Nullable
+    V get(ReadContext context, String id);
+
+    /**
+     * Changes an element's value. Reads that element, but not the order.
+     *
+     * @return false, having changed nothing, if it is gone
+     */
+    boolean replace(Transaction tx, String id, V value);
+
+    /** Sets some fields of an element's value, as {@link SharedMap#update} does. Blind. */
+    void update(Transaction tx, String id, Update update);
+
+    /** Returns the ids in list order. Reads the order, but no value. */
+    List<String> ids(ReadContext context);
+
+    /** Returns the values by id, as a map that cannot be changed and iterates in list order. */
+    Map<String, V> entries(ReadContext context);
+
+    /** Returns the values in list order. */
+    default List<V> values(ReadContext context) {
+        return List.copyOf(entries(context).values());
+    }
+
+    /** Counts the elements, which reads the order. */
+    default int size(ReadContext context) {
+        return ids(context).size();
+    }
+}

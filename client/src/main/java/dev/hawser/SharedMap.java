@@ -1,0 +1,86 @@
+package dev.hawser;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Values by key, in key order. Transactions conflict only on the keys and ranges that they read; a key that was absent
+ * counts as read. Each read decodes a new value.
+ */
+public interface SharedMap<K, V> extends SharedCollection {
+    /** Returns the value, or null if there is none. */
+    @Nullable
+    V get(ReadContext context, K key);
+
+    /**
+     * Returns the value.
+     *
+     * @throws NoSuchElementException if there is none
+     */
+    V require(ReadContext context, K key);
+
+    /** Returns whether the key has a value. */
+    boolean containsKey(ReadContext context, K key);
+
+    /**
+     * Sets the value. If the transaction has read the key, only the fields that differ are sent; otherwise the write is
+     * blind. Stored fields that this version of the record does not have are kept.
+     */
+    void put(Transaction tx, K key, V value);
+
+    /** Removes the value, if there is one. Blind. */
+    void delete(Transaction tx, K key);
+
+    /**
+     * Sets some fields of a record, blindly. If the object is absent or a guard does not hold when the leader orders the
+     * commit, the transaction is aborted as {@link AbortReason#GUARD_FAILED}.
+     *
+     * @throws MappingException if the record has no such field, or a value is of the wrong type
+     */
+    void update(Transaction tx, K key, Update update);
+
+    /**
+     * Moves an object to the same key of another map, in any open share, replacing what is there. Unlike a delete and a
+     * put, this takes along the fields that this version of the record does not have. Reads the key.
+     *
+     * @return false, having changed nothing, if there is no such object
+     */
+    boolean moveTo(Transaction tx, K key, SharedMap<K, V> target);
+
+    /** Returns all entries, as a map that cannot be changed and iterates in key order. */
+    default Map<K, V> entries(ReadContext context) {
+        return scan(context, null, null, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Returns the first entries of a range, in key order. Only the part that was needed to reach the limit counts as read.
+     *
+     * @param from the lowest key to include, or null for no bound
+     * @param to the lowest key to leave out, or null for no bound
+     */
+    Map<K, V> scan(ReadContext context, @Nullable K from, @Nullable K to, int limit);
+
+    /** Returns all keys, in order. */
+    List<K> keys(ReadContext context);
+
+    /** Returns all values, in key order. */
+    List<V> values(ReadContext context);
+
+    /** Counts the entries, which reads all of them. */
+    int size(ReadContext context);
+
+    /** Returns a reference to the key, whether or not it has a value. */
+    Ref<V> ref(K key);
+
+    /**
+     * Makes a local index. Keep it: it is built on first use, and after that only follows changes.
+     *
+     * @param attribute a pure function that gives an immutable value with {@code equals}, or null to leave an entry out
+     */
+    <A> Index<A, K, V> index(Function<? super V, ? extends @Nullable A> attribute);
+
+    /** Returns the keys that the changes wrote or deleted, in order and each once. */
+    List<K> changedKeys(ChangeSet changes);
+}

@@ -1,0 +1,28 @@
+package dev.hawser;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a transaction's body. It reads one snapshot together with its own writes, which stay private until the
+ * commit. It belongs to the thread that runs the body, and is void once the body returns.
+ *
+ * <p>The library ends a run early by throwing through the body: when it touches a share that was opened after its
+ * snapshot, or reads an object that is in doubt, for which it then waits. A body must not catch {@link Error}.
+ */
+public interface Transaction extends ReadContext {
+    /** Returns the id, which is the same in every run of the body. */
+    TransactionId id();
+
+    /** Returns which run of the body this is, counting from 1. */
+    int attempt();
+
+    /** Returns the time of the snapshot that this run reads. */
+    long snapshotTime();
+
+    /**
+     * Drops this run's writes, and runs the body again once something that it has read changes. If nothing does by the
+     * deadline, the transaction is aborted as {@link AbortReason#NOTHING_CHANGED}. This call never returns; its type
+     * allows {@code return tx.awaitChange()}.
+     */
+    <T extends @Nullable Object> T awaitChange();
+}

@@ -1,0 +1,90 @@
+package dev.hawser;
+
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** How one transaction is run. Immutable: start from {@link #DEFAULT} or {@link #labelled}, and keep what is returned. */
+public final class TransactionOptions {
+    /** No label, the connection's deadline, a new id, and an outcome that waits for this process's view. */
+    public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null);
+
+    private static final int MAX_LABEL_LENGTH = 64;
+
+    private final String label;
+    private final @Nullable Duration deadline;
+    private final @Nullable TransactionId id;
+    private final boolean awaitsView;
+    private final @Nullable LongConsumer durableListener;
+
+    private TransactionOptions(
+            String label,
+            @Nullable Duration deadline,
+            @Nullable TransactionId id,
+            boolean awaitsView,
+            @Nullable LongConsumer durableListener) {
+        this.label = label;
+        this.deadline = deadline;
+        this.id = id;
+        this.awaitsView = awaitsView;
+        this.durableListener = durableListener;
+    }
+
+    /** Returns the defaults with a short name for this kind of transaction, which conflicts and the status show. */
+    public static TransactionOptions labelled(String label) {
+        if (label.length() > MAX_LABEL_LENGTH) {
+            throw new IllegalArgumentException(
+                    "A label has at most " + MAX_LABEL_LENGTH + " characters. Shorten '" + label + "'.");
+        }
+        return new TransactionOptions(label, null, null, true, null);
+    }
+
+    /** Sets how long the transaction may take from its start, reruns included. */
+    public TransactionOptions withDeadline(Duration deadline) {
+        return new TransactionOptions(
+                label, HawserBuilder.requirePositive(deadline, "deadline"), id, awaitsView, durableListener);
+    }
+
+    /** Uses an id from {@link Hawser#newTransactionId}. One id serves one transaction. */
+    public TransactionOptions withId(TransactionId id) {
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener);
+    }
+
+    /** Reports a commit as soon as it is durable. A local read straight afterwards may not show it yet. */
+    public TransactionOptions untilDurable() {
+        return new TransactionOptions(label, deadline, id, false, durableListener);
+    }
+
+    /**
+     * Tells the listener the commit's time as soon as it is durable, before the outcome is reported. It is called on the
+     * connection's own thread, and must not block.
+     */
+    public TransactionOptions onDurable(LongConsumer listener) {
+        return new TransactionOptions(label, deadline, id, awaitsView, listener);
+    }
+
+    /** Returns the label, which is empty if none was given. */
+    public String label() {
+        return label;
+    }
+
+    /** Returns the deadline, or null for the connection's. */
+    public @Nullable Duration deadline() {
+        return deadline;
+    }
+
+    /** Returns the id to use, or null for a new one. */
+    public @Nullable TransactionId id() {
+        return id;
+    }
+
+    /** Returns whether a commit is reported only once this process's view holds it. */
+    public boolean awaitsView() {
+        return awaitsView;
+    }
+
+    /** Returns who is told of durability, if anyone. */
+    public @Nullable LongConsumer durableListener() {
+        return durableListener;
+    }
+}
