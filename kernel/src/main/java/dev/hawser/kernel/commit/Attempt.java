@@ -1,0 +1,57 @@
+package dev.hawser.kernel.commit;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.objects.TxId;
+import java.util.List;
+
+/**
+ * One run of a transaction's body. It never changes once sent, and sending it again is harmless.
+ *
+ * @param number counts from 1; the next attempt is made only after a denial of this one
+ * @param rank the transaction's place in queues for turns, lowest first, or 0 until a gateway has given it one
+ * @param snapshot the time of the view that it read
+ * @param heardThrough the sender has heard the outcome of each commit of this id's origin up to this time
+ * @param parts one for each share touched, in rising order of share
+ */
+public record Attempt(TxId id, int number, long rank, long snapshot, long heardThrough, List<Part> parts) {
+    /** The largest encoded attempt. */
+    public static final int MAX_BYTES = 32 << 20;
+
+    public boolean writesNothing() {
+        for (Part part : parts) {
+            if (!part.writes().isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public void write(ByteWriter out) {
+        id.write(out);
+        out.writeVarint(number).writeVarint(rank).writeVarint(snapshot).writeVarint(heardThrough);
+        out.writeList(parts, Part::write);
+    }
+
+    public static Attempt read(ByteReader in) {
+        return new Attempt(
+                TxId.read(in),
+                in.readInt(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readVarint(),
+                in.readList(Part::read));
+    }
+
+    /** Rejects what decodes, but no store should be given. */
+    public void check() {
+        ByteReader.require(number > 0, "attempts count from 1");
+        ByteReader.require(!parts.isEmpty(), "an attempt touches no share");
+        int previousShare = -1;
+        for (Part part : parts) {
+            ByteReader.require(part.share() > previousShare, "parts are out of order");
+            previousShare = part.share();
+            part.check();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.hawser.kernel.commit;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.ListOrder;
+import dev.hawser.kernel.objects.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Some keys that a transaction uses, and how. The marks of prepared attempts, and turns, are made of claims. */
+public record Claim(int share, Span span, Mode mode) {
+    /** How keys are used. */
+    public enum Mode {
+        READ,
+        /** A write whose order against others of this mode cannot be observed, or follows from commit times. */
+        COMMUTE,
+        WRITE;
+
+        public boolean conflictsWith(Mode other) {
+            return this != other || this == WRITE;
+        }
+    }
+
+    private static final Mode[] MODES = Mode.values();
+
+    /** Returns all that the attempt uses. */
+    public static List<Claim> of(Attempt attempt) {
+        List<Claim> claims = new ArrayList<>();
+        for (Part part : attempt.parts()) {
+            for (Span read : part.reads()) {
+                claims.add(new Claim(part.share(), read, Mode.READ));
+            }
+            for (Guard guard : part.guards()) {
+                claims.add(new Claim(
+                        part.share(), guard.key(), guard instanceof Guard.Between ? Mode.COMMUTE : Mode.READ));
+            }
+            for (Write write : part.writes()) {
+                claims.add(of(part.share(), write, attempt.snapshot()));
+            }
+        }
+        return claims;
+    }
+
+    public static Claim of(int share, Write write, long snapshot) {
+        if (write instanceof Write.Append) {
+            return new Claim(share, Effects.appendsAfter(write.key(), snapshot), Mode.COMMUTE);
+        }
+        if (write instanceof Write.Place || write instanceof Write.Unplace) {
+            return new Claim(share, new ListOrder(write.key()).keys(), Mode.WRITE);
+        }
+        return new Claim(share, write.key(), write instanceof Change.Add ? Mode.COMMUTE : Mode.WRITE);
+    }
+
+    public void write(ByteWriter out) {
+        Span.write(span, out.writeVarint(share));
+        out.writeEnum(mode);
+    }
+
+    public static Claim read(ByteReader in) {
+        return new Claim(in.readInt(), Span.read(in), in.readEnum(MODES));
+    }
+}

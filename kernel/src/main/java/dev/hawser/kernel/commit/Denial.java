@@ -1,0 +1,59 @@
+package dev.hawser.kernel.commit;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.keys.Key;
+
+/**
+ * A final no for one attempt.
+ *
+ * @param share the share where it lost, or 0 if the reason concerns no key
+ */
+public record Denial(Reason reason, int share, Key key) {
+    /** Why an attempt was denied. */
+    public enum Reason {
+        /** Something that it read has been written since its snapshot. */
+        CONFLICT(true),
+        /** An undecided commit, or an older transaction's turn, holds the key. */
+        BLOCKED(true),
+        /** The key belongs to a commit that has long been in doubt. */
+        IN_DOUBT(true),
+        /** It read the absence of a key at a time before the oldest remembered delete. */
+        SNAPSHOT_TOO_OLD(true),
+        /** Some participant did not get it in time, or has forgotten why it said no. */
+        ABANDONED(true),
+        GUARD_FAILED(false),
+        /** A patch would make the object too large. */
+        OBJECT_TOO_LARGE(false),
+        /** Somebody has resolved its id. */
+        FENCED(false),
+        /** Another attempt has committed under its id, or the id is older than a group that it touches. */
+        ID_UNUSABLE(false),
+        /** Its snapshot or its birth lies in the future. */
+        IMPOSSIBLE_TIME(false);
+
+        private final boolean worthRetrying;
+
+        Reason(boolean worthRetrying) {
+            this.worthRetrying = worthRetrying;
+        }
+
+        public boolean isWorthRetrying() {
+            return worthRetrying;
+        }
+    }
+
+    private static final Reason[] REASONS = Reason.values();
+
+    public static Denial of(Reason reason) {
+        return new Denial(reason, 0, Key.EMPTY);
+    }
+
+    public void write(ByteWriter out) {
+        key.write(out.writeEnum(reason).writeVarint(share));
+    }
+
+    public static Denial read(ByteReader in) {
+        return new Denial(in.readEnum(REASONS), in.readInt(), Key.read(in));
+    }
+}

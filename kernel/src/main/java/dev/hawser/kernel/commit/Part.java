@@ -1,0 +1,59 @@
+package dev.hawser.kernel.commit;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.Write;
+import java.util.List;
+
+/**
+ * What an attempt did in one share. Guards are checked first, against the state before any of the writes.
+ *
+ * @param reads the keys, absent ones too, and the ranges that must not have been written since the snapshot
+ */
+public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> writes) {
+    public void write(ByteWriter out) {
+        out.writeVarint(share)
+                .writeList(reads, Span::write)
+                .writeList(guards, Guard::write)
+                .writeList(writes, Write::write);
+    }
+
+    public static Part read(ByteReader in) {
+        return new Part(in.readInt(), in.readList(Span::read), in.readList(Guard::read), in.readList(Write::read));
+    }
+
+    /** Rejects what decodes, but no store should be given. */
+    public void check() {
+        for (Guard guard : guards) {
+            if (guard instanceof Guard.Matches matches) {
+                Fields.check(matches.fields(), true);
+            }
+        }
+        writes.forEach(Part::check);
+    }
+
+    private static void check(Write write) {
+        int keyBytes = write.key().length();
+        if (write instanceof Change.Put put) {
+            Fields.check(put.object(), false);
+        } else if (write instanceof Write.Append append) {
+            Fields.check(append.object(), false);
+        } else if (write instanceof Change.Patch patch) {
+            Fields.check(patch.fields(), true);
+        } else if (write instanceof Write.PatchIfPresent patch) {
+            Fields.check(patch.fields(), true);
+        } else if (write instanceof Write.Place place) {
+            keyBytes += Math.max(place.element().length(), place.anchor().length());
+        } else if (write instanceof Write.Unplace unplace) {
+            keyBytes += unplace.element().length();
+        }
+        // An append makes a key longer than its prefix, and that key must be deletable.
+        ByteReader.require(keyBytes <= Key.MAX_BYTES || write instanceof Change.Delete, "a key is too long");
+        ByteReader.require(!write.key().isReserved(), "a reserved key is written");
+    }
+}

@@ -1,0 +1,131 @@
+package dev.hawser.kernel.keys;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered map for one thread, which can be frozen in constant time. It copies a node the first time that it changes
+ * it after a {@link #freeze}, and changes it in place from then on, so versions cost only as often as they are taken.
+ */
+public final class TreeEditor<V> extends OrderedMap<V> {
+    private Object token = new Object();
+    private Node root;
+    private int size;
+
+    public TreeEditor() {
+        this(Node.EMPTY, 0);
+    }
+
+    TreeEditor(Node root, int size) {
+        this.root = root;
+        this.size = size;
+    }
+
+    public Tree<V> freeze() {
+        token = new Object();
+        return new Tree<>(root, size);
+    }
+
+    public void put(Key key, V value) {
+        update(key, old -> value);
+    }
+
+    /** Sets the key to a function of its value, which is null if the key is absent, in one descent. */
+    public void update(Key key, Update<V> update) {
+        root = root.ownedBy(token);
+        Node right = update(root, key.bytes(), update);
+        if (right != null) {
+            var top = new Node(token, false, PackedKeys.NONE, new Object[0]);
+            top.insert(0, Key.EMPTY.bytes(), root);
+            top.insert(1, PackedKeys.get(right.keys, 0), right);
+            root = top;
+        }
+    }
+
+    /** Removes the key, and returns the value that it had. */
+    public @Nullable V remove(Key key) {
+        V old = get(key);
+        if (old != null) {
+            root = root.ownedBy(token);
+            remove(root, key.bytes());
+            size--;
+            while (!root.leaf && root.slots.length <= 1) {
+                root = root.slots.length == 0 ? Node.EMPTY : root.child(0);
+            }
+        }
+        return old;
+    }
+
+    /** Returns the node's new right neighbour, if it had to split. */
+    @SuppressWarnings("unchecked")
+    private @Nullable Node update(Node node, byte[] key, Update<V> update) {
+        if (node.leaf) {
+            int found = PackedKeys.search(node.keys, 0, key);
+            if (found >= 0) {
+                node.slots[found] = update.apply((V) node.slots[found]);
+                return null;
+            }
+            V value = update.apply(null);
+            size++;
+            return insert(node, -found - 1, key, value);
+        }
+        int index = node.childFor(key);
+        Node right = update(ownChild(node, index), key, update);
+        return right == null ? null : insert(node, index + 1, PackedKeys.get(right.keys, 0), right);
+    }
+
+    private static @Nullable Node insert(Node node, int index, byte[] key, Object slot) {
+        node.insert(index, key, slot);
+        if (node.slots.length <= Node.MAX_SLOTS) {
+            return null;
+        }
+        // Copies arrive in key order, and even splits would leave all their nodes half empty.
+        return node.split(index == Node.MAX_SLOTS ? Node.MAX_SLOTS * 7 / 8 : Node.MAX_SLOTS / 2);
+    }
+
+    private void remove(Node node, byte[] key) {
+        if (node.leaf) {
+            node.remove(PackedKeys.search(node.keys, 0, key));
+            return;
+        }
+        int index = node.childFor(key);
+        Node child = ownChild(node, index);
+        remove(child, key);
+        if (child.slots.length == 0) {
+            node.remove(index);
+        } else if (node.slots.length > 1) {
+            mergeIfSparse(node, Math.max(0, index - 1));
+        }
+    }
+
+    private void mergeIfSparse(Node parent, int leftIndex) {
+        Node right = parent.child(leftIndex + 1);
+        if (parent.child(leftIndex).slots.length + right.slots.length <= Node.MAX_SLOTS * 2 / 3) {
+            ownChild(parent, leftIndex).absorb(right, PackedKeys.get(parent.keys, leftIndex + 1));
+            parent.remove(leftIndex + 1);
+        }
+    }
+
+    private Node ownChild(Node parent, int index) {
+        Node child = parent.child(index);
+        if (child.owner != token) {
+            child = child.ownedBy(token);
+            parent.slots[index] = child;
+        }
+        return child;
+    }
+
+    @Override
+    Node root() {
+        return root;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    /** Computes a key's next value. */
+    public interface Update<V> {
+        V apply(@Nullable V old);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.hawser.kernel.objects;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.keys.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition that the leader checks against an object as it is just before the commit. Unlike a read, it does not
+ * mind that the object has changed since the snapshot.
+ */
+public sealed interface Guard {
+    Key key();
+
+    boolean holdsFor(byte @Nullable [] object);
+
+    void write(ByteWriter out);
+
+    /** The object is present, or is absent. */
+    record Presence(Key key, boolean present) implements Guard {
+        @Override
+        public boolean holdsFor(byte @Nullable [] object) {
+            return (object != null) == present;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(1));
+            out.writeBoolean(present);
+        }
+    }
+
+    /** The object is present, and {@link Fields#matches} the fields. */
+    record Matches(Key key, byte[] fields) implements Guard {
+        @Override
+        public boolean holdsFor(byte @Nullable [] object) {
+            return object != null && Fields.matches(object, fields);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(2));
+            out.writeBytes(fields);
+        }
+    }
+
+    /** The {@link Counter} is within the bounds, both included. Adds that cannot break it do not conflict with it. */
+    record Between(Key key, long min, long max) implements Guard {
+        @Override
+        public boolean holdsFor(byte @Nullable [] object) {
+            long value = Counter.valueOf(object);
+            return min <= value && value <= max;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(3));
+            out.writeSigned(min).writeSigned(max);
+        }
+    }
+
+    static Guard read(ByteReader in) {
+        int kind = in.readByte();
+        Key key = Key.read(in);
+        return switch (kind) {
+            case 1 -> new Presence(key, in.readBoolean());
+            case 2 -> new Matches(key, in.readBytes());
+            case 3 -> new Between(key, in.readSigned(), in.readSigned());
+            default -> throw new MalformedException("unknown kind of guard " + kind);
+        };
+    }
+}

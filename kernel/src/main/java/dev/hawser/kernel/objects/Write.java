@@ -1,0 +1,85 @@
+package dev.hawser.kernel.objects;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.keys.Key;
+
+/**
+ * One thing that a transaction does to a share. A {@link Change} says outright what happens to a key. The others depend
+ * on the state that they meet at commit, where {@link Effects} turns them into changes, so they need no read.
+ */
+public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append, Write.Place, Write.Unplace {
+    /** Returns the key written, or the prefix of the queue or list. */
+    Key key();
+
+    void write(ByteWriter out);
+
+    /** Patches an object, and does nothing if it is absent. */
+    record PatchIfPresent(Key key, byte[] fields) implements Write {
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(5));
+            out.writeBytes(fields);
+        }
+    }
+
+    /** Puts an object under the prefix, at a key made from the commit's time, and so after all earlier appends. */
+    record Append(Key key, byte[] object) implements Write {
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(6));
+            out.writeBytes(object);
+        }
+    }
+
+    /**
+     * Gives an element a place in a {@link ListOrder}.
+     *
+     * @param anchor the element that {@code BEFORE} and {@code AFTER} refer to
+     * @param moveOnly if set, nothing happens when the element or the anchor is missing; if not, a missing element is
+     *     added, and a missing anchor means the end of the list
+     */
+    record Place(Key key, Key element, Where where, Key anchor, boolean moveOnly) implements Write {
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(7));
+            element.write(out);
+            anchor.write(out.writeEnum(where));
+            out.writeBoolean(moveOnly);
+        }
+    }
+
+    /** Takes an element out of a {@link ListOrder}, if it is there. */
+    record Unplace(Key key, Key element) implements Write {
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(8));
+            element.write(out);
+        }
+    }
+
+    /** Where in a list an element goes. */
+    enum Where {
+        FIRST,
+        LAST,
+        BEFORE,
+        AFTER
+    }
+
+    static Write read(ByteReader in) {
+        int kind = in.readByte();
+        Key key = Key.read(in);
+        return switch (kind) {
+            case 1 -> new Change.Put(key, in.readBytes());
+            case 2 -> new Change.Delete(key);
+            case 3 -> new Change.Patch(key, in.readBytes());
+            case 4 -> new Change.Add(key, in.readSigned());
+            case 5 -> new PatchIfPresent(key, in.readBytes());
+            case 6 -> new Append(key, in.readBytes());
+            case 7 -> new Place(key, Key.read(in), in.readEnum(Where.values()), Key.read(in), in.readBoolean());
+            case 8 -> new Unplace(key, Key.read(in));
+            default -> throw new MalformedException("unknown kind of write " + kind);
+        };
+    }
+}

@@ -1,0 +1,15 @@
+package dev.hawser.kernel.wire;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+
+/** Something that can be sent. A link carries one or more messages at a time, one after another. */
+public interface Message {
+    /** Writes the message, starting with the byte that tells its kind. */
+    void write(ByteWriter out);
+
+    default byte[] encode() {
+        var out = new ByteWriter();
+        write(out);
+        return out.toArray();
+    }
+}

@@ -1,0 +1,159 @@
+package dev.hawser.kernel.wire;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.objects.TxId;
+import java.util.List;
+
+/** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
+public sealed interface ToGateway extends Message {
+    int VERSION = 1;
+
+    /**
+     * Starts a session.
+     *
+     * @param cluster the cluster that the process has talked to before, or 0
+     * @param view the process's view, below which no frame may take it
+     * @param shares the shares of which it holds a copy at that view
+     */
+    record Hello(int version, long cluster, String token, long view, List<Integer> shares) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(1)
+                    .writeVarint(version)
+                    .writeLong(cluster)
+                    .writeString(token)
+                    .writeVarint(view)
+                    .writeInts(shares);
+        }
+    }
+
+    /** Asks for shares to join the view, all at one frame. */
+    record Open(int request, List<String> names, boolean create) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(2).writeVarint(request).writeStrings(names).writeBoolean(create);
+        }
+    }
+
+    /** Takes a share out of the view. Frames already under way may still mention it. */
+    record Close(int share) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(3).writeVarint(share);
+        }
+    }
+
+    /** Asks for the names of the shares that the process may read. */
+    record ListShares(int request, String prefix) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(4).writeVarint(request).writeString(prefix);
+        }
+    }
+
+    /** Asks for a commit. It is answered with {@code Committed}, {@code Denied} or {@code Refused}. */
+    record Submit(Attempt attempt) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(5));
+        }
+    }
+
+    /**
+     * Queues for a turn. The turn ends with the id's next {@code Submit}, {@code AskTurn} or {@code EndTurn}, or with
+     * its lease.
+     *
+     * @param request rises with each turn that the id asks for
+     * @param leaseMicros how long the process needs, from the gateway's grant until its attempt gets there
+     */
+    record AskTurn(TxId id, int request, long rank, long leaseMicros, String label, List<Claim> claims)
+            implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(6));
+            out.writeVarint(request)
+                    .writeVarint(rank)
+                    .writeVarint(leaseMicros)
+                    .writeString(label)
+                    .writeList(claims, Claim::write);
+        }
+    }
+
+    /** Gives up a turn, or a place in the queue for one. */
+    record EndTurn(TxId id) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(7));
+        }
+    }
+
+    /** Asks for the outcome of an id, and makes sure that it is final. */
+    record Resolve(int request, TxId id) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(8).writeVarint(request));
+        }
+    }
+
+    /** Shows that the process is alive, and asks for proof of its view's age. Numbers rise, from 1. */
+    record Probe(long number) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(9).writeVarint(number);
+        }
+    }
+
+    /** Replaces the session's token with a newer one of the same identity. */
+    record Renew(String token) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(10).writeString(token);
+        }
+    }
+
+    /** An operator's command, with its arguments in JSON. */
+    record Admin(int request, String command, String arguments) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(11).writeVarint(request).writeString(command).writeString(arguments);
+        }
+    }
+
+    static ToGateway read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> readHello(in);
+            case 2 -> new Open(in.readInt(), in.readList(ByteReader::readString), in.readBoolean());
+            case 3 -> new Close(in.readInt());
+            case 4 -> new ListShares(in.readInt(), in.readString());
+            case 5 -> new Submit(Attempt.read(in));
+            case 6 ->
+                new AskTurn(
+                        TxId.read(in),
+                        in.readInt(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readString(),
+                        in.readList(Claim::read));
+            case 7 -> new EndTurn(TxId.read(in));
+            case 8 -> new Resolve(in.readInt(), TxId.read(in));
+            case 9 -> new Probe(in.readVarint());
+            case 10 -> new Renew(in.readString());
+            case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
+            default -> throw new MalformedException("unknown kind of message " + kind);
+        };
+    }
+
+    private static Hello readHello(ByteReader in) {
+        int version = in.readInt();
+        if (version != VERSION) {
+            // The rest may have any layout, and the sender deserves to hear that its version is the trouble.
+            return new Hello(version, 0, "", 0, List.of());
+        }
+        return new Hello(version, in.readLong(), in.readString(), in.readVarint(), in.readList(ByteReader::readInt));
+    }
+}

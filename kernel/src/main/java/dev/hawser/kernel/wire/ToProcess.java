@@ -1,0 +1,174 @@
+package dev.hawser.kernel.wire;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
+import java.util.List;
+
+/** What a gateway sends. */
+public sealed interface ToProcess extends Message {
+    /**
+     * Accepts a session.
+     *
+     * @param owner what the ids of this identity's transactions must carry
+     * @param time a time that some group has logged lately, for births
+     * @param gateways the addresses of the cluster's gateways
+     */
+    record Welcome(long cluster, int owner, long time, List<String> gateways) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(1)
+                    .writeLong(cluster)
+                    .writeVarint(owner)
+                    .writeVarint(time)
+                    .writeStrings(gateways);
+        }
+    }
+
+    /** Ends a session. */
+    record Goodbye(Problem problem) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            problem.write(out.writeByte(2));
+        }
+    }
+
+    /** Turns down a request. */
+    record Failed(int request, Problem problem) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            problem.write(out.writeByte(3).writeVarint(request));
+        }
+    }
+
+    /** Gives the ids of the shares asked for, which join in the next frame. It never comes in the middle of a frame. */
+    record Opened(int request, List<Integer> shares) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(4).writeVarint(request).writeInts(shares);
+        }
+    }
+
+    /** Answers {@code ListShares}. */
+    record ShareNames(int request, List<String> names) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(5).writeVarint(request).writeStrings(names);
+        }
+    }
+
+    /** Carries some of a frame. Nothing of it may be shown before the {@link FrameEnd}. */
+    record FramePart(Section section) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            section.write(out.writeByte(6));
+        }
+    }
+
+    /**
+     * Completes a frame: every change to the open shares up to the view has now been sent.
+     *
+     * @param probe the view holds every commit confirmed before this probe was sent; 0 if that is known of none
+     */
+    record FrameEnd(long view, long probe) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(7).writeVarint(view).writeVarint(probe);
+        }
+    }
+
+    /** The attempt is durable, or if it wrote nothing, valid. A frame that holds it follows as soon as it can. */
+    record Committed(TxId id, int attempt, long time) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(8));
+            out.writeVarint(attempt).writeVarint(time);
+        }
+    }
+
+    /** No copy of the attempt will ever commit. The rank is for the transaction's next attempts and turns. */
+    record Denied(TxId id, int attempt, long rank, Denial denial) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(9));
+            denial.write(out.writeVarint(attempt).writeVarint(rank));
+        }
+    }
+
+    /** This copy of the attempt has no effect. That says nothing of a copy sent earlier, or in another session. */
+    record Refused(TxId id, int attempt, Problem problem) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(10));
+            problem.write(out.writeVarint(attempt));
+        }
+    }
+
+    /** The turn has begun, and the frames sent so far hold the latest writes to all that it claims. */
+    record TurnGranted(TxId id, int request, long rank) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(11));
+            out.writeVarint(request).writeVarint(rank);
+        }
+    }
+
+    /** Answers {@code Resolve}. The time is that of the commit, or 0. */
+    record Resolved(int request, Resolution resolution, long time) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(12).writeVarint(request).writeEnum(resolution).writeVarint(time);
+        }
+    }
+
+    /**
+     * Answers a probe at once, to show that the link works both ways.
+     *
+     * @param time as in {@link Welcome}
+     * @param unavailable the session's shares whose group this gateway cannot reach
+     */
+    record Pulse(long probe, long time, List<Integer> unavailable) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(13).writeVarint(probe).writeVarint(time).writeInts(unavailable);
+        }
+    }
+
+    /** Answers {@code Admin}, in JSON. */
+    record AdminReply(int request, String result) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(14).writeVarint(request).writeString(result);
+        }
+    }
+
+    /** What became of an id. */
+    enum Resolution {
+        COMMITTED,
+        ABORTED,
+        EXPIRED
+    }
+
+    static ToProcess read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Welcome(in.readLong(), in.readInt(), in.readVarint(), in.readList(ByteReader::readString));
+            case 2 -> new Goodbye(Problem.read(in));
+            case 3 -> new Failed(in.readInt(), Problem.read(in));
+            case 4 -> new Opened(in.readInt(), in.readList(ByteReader::readInt));
+            case 5 -> new ShareNames(in.readInt(), in.readList(ByteReader::readString));
+            case 6 -> new FramePart(Section.read(in));
+            case 7 -> new FrameEnd(in.readVarint(), in.readVarint());
+            case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint());
+            case 9 -> new Denied(TxId.read(in), in.readInt(), in.readVarint(), Denial.read(in));
+            case 10 -> new Refused(TxId.read(in), in.readInt(), Problem.read(in));
+            case 11 -> new TurnGranted(TxId.read(in), in.readInt(), in.readVarint());
+            case 12 -> new Resolved(in.readInt(), in.readEnum(Resolution.values()), in.readVarint());
+            case 13 -> new Pulse(in.readVarint(), in.readVarint(), in.readList(ByteReader::readInt));
+            case 14 -> new AdminReply(in.readInt(), in.readString());
+            default -> throw new MalformedException("unknown kind of message " + kind);
+        };
+    }
+}
