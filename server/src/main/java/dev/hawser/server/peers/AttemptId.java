@@ -1,0 +1,22 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.objects.TxId;
+
+/** Names one attempt. Votes are matched by this and never by the id alone, or two attempts could pair up. */
+public record AttemptId(TxId id, int number) {
+    public static AttemptId of(Attempt attempt) {
+        return new AttemptId(attempt.id(), attempt.number());
+    }
+
+    public void write(ByteWriter out) {
+        id.write(out);
+        out.writeVarint(number);
+    }
+
+    public static AttemptId read(ByteReader in) {
+        return new AttemptId(TxId.read(in), in.readInt());
+    }
+}

@@ -1,0 +1,73 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Sends and receives messages for the owner of one loop. All that is sent to a mailbox in one turn of the loop travels
+ * as one parcel, because packets cost far more than bytes. A parcel is the sender's cluster time, then the messages.
+ */
+public final class Courier {
+    private static final int FULL_PARCEL_BYTES = 256 << 10;
+
+    private final Mesh mesh;
+    private final Loop loop;
+    private final ClusterClock clock;
+    private final Map<Mailbox, ByteWriter> parcels = new LinkedHashMap<>();
+    private boolean flushPosted;
+
+    public Courier(Mesh mesh, Loop loop, ClusterClock clock) {
+        this.mesh = mesh;
+        this.loop = loop;
+        this.clock = clock;
+    }
+
+    public int self() {
+        return mesh.self();
+    }
+
+    public void send(Mailbox to, Message message) {
+        ByteWriter parcel = parcels.computeIfAbsent(to, unused -> new ByteWriter(512).writeLong(clock.now()));
+        message.write(parcel);
+        if (parcel.size() >= FULL_PARCEL_BYTES) {
+            parcels.remove(to);
+            mesh.send(to, parcel.toArray());
+        } else if (!flushPosted) {
+            flushPosted = true;
+            loop.execute(this::flush);
+        }
+    }
+
+    /** Hands each message that reaches one of this server's mailboxes to the handler, on this courier's loop. */
+    public <M> void open(Mailbox.Kind kind, int number, Function<ByteReader, M> decoder, Handler<M> handler) {
+        mesh.open(kind, number, loop, (fromServer, parcel) -> {
+            var in = new ByteReader(parcel);
+            clock.witness(in.readLong());
+            while (in.hasMore()) {
+                handler.handle(fromServer, decoder.apply(in));
+            }
+        });
+    }
+
+    public void close(Mailbox.Kind kind, int number) {
+        mesh.close(kind, number);
+    }
+
+    private void flush() {
+        flushPosted = false;
+        parcels.forEach((to, parcel) -> mesh.send(to, parcel.toArray()));
+        parcels.clear();
+    }
+
+    /** Takes the messages of a mailbox. */
+    public interface Handler<M> {
+        void handle(int fromServer, M message);
+    }
+}

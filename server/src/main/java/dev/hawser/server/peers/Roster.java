@@ -1,0 +1,12 @@
+package dev.hawser.server.peers;
+
+import java.util.List;
+
+/** What stores need to know of the cluster. It is this server's latest knowledge, and any thread may ask. */
+public interface Roster {
+    /** Returns the ids of all servers, those that are only gateways included. */
+    List<Integer> servers();
+
+    /** Returns how many groups hold shares. They are numbered from 1; group 0 is the directory's. */
+    int groupCount();
+}

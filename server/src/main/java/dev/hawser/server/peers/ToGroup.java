@@ -1,0 +1,158 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Message;
+import java.util.List;
+
+/**
+ * What a group's leader is sent. A replica that does not lead drops it, so senders repeat what is still unanswered when
+ * the leader changes or some time has passed. Every message may be repeated freely.
+ */
+public sealed interface ToGroup extends Message {
+    /**
+     * Asks for a vote, which goes to the sender's lane as {@code Voted}.
+     *
+     * @param groups all the participants, in rising order
+     * @param attempt the attempt, with only this group's parts and with its rank set
+     */
+    record Validate(int lane, List<Integer> groups, Attempt attempt) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(1).writeVarint(lane).writeInts(groups));
+        }
+    }
+
+    /** Validates this group's parts of an attempt that writes nowhere. A pass is a {@code Yes} at its snapshot. */
+    record Check(int lane, Attempt attempt) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(2).writeVarint(lane));
+        }
+    }
+
+    /** Another participant's vote. If it is asking, it wants this group's vote in return. */
+    record Ballot(AttemptId attempt, int group, Vote vote, boolean asking) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(3));
+            vote.write(out.writeVarint(group));
+            out.writeBoolean(asking);
+        }
+    }
+
+    /** Stops new attempts of the id from passing here, and asks what became of it. The answer is {@code Fenced}. */
+    record Fence(int lane, TxId id) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(4).writeVarint(lane));
+        }
+    }
+
+    /**
+     * Queues for a turn on this group's claims, or keeps the place: it lapses unless repeated within a second. The
+     * answer is {@code TurnReady}. The id's next attempt ends the turn here.
+     */
+    record QueueForTurn(int lane, TxId id, int request, long rank, String label, List<Claim> claims)
+            implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(5).writeVarint(lane));
+            out.writeVarint(request).writeVarint(rank).writeString(label).writeList(claims, Claim::write);
+        }
+    }
+
+    /** Ends the id's turn, unless it comes from a later request. */
+    record LeaveTurn(TxId id, int request) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(6));
+            out.writeVarint(request);
+        }
+    }
+
+    /**
+     * Asks for the group's feed, and acknowledges it. The feed pauses when 8 MB are unacknowledged, and lapses unless
+     * this is repeated within two seconds.
+     *
+     * @param index the last index that the hub has, or 0 to start from now
+     * @param rewind whether the hub has missed something, and wants all after the index again
+     */
+    record Follow(long index, boolean rewind) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(7).writeVarint(index).writeBoolean(rewind);
+        }
+    }
+
+    /** Says that a view waits for the group to close this time. It is never a time that came from a client. */
+    record Want(long time) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(8).writeVarint(time);
+        }
+    }
+
+    /** Asks for a time that no commit confirmed so far lies above. The answer is {@code Latest}. */
+    record AskLatest(long round) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(9).writeVarint(round);
+        }
+    }
+
+    /**
+     * Asks for a chunk of a share's copy. Chunk 0 freezes the copy; each of the others follows the one before it. The
+     * leader forgets a copy that is not asked for during ten seconds, and ignores requests for one that it lacks.
+     *
+     * @param copy a random number that names this copy
+     * @param minIndex the copy must be from this index of the feed or later
+     */
+    record AskCopy(long copy, int share, long minIndex, int chunk) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(10)
+                    .writeLong(copy)
+                    .writeVarint(share)
+                    .writeVarint(minIndex)
+                    .writeVarint(chunk);
+        }
+    }
+
+    /** Tells which logged times a replica's own clock has seen grow older than the short and the long retention. */
+    record Aged(long pastShort, long pastLong) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(11).writeVarint(pastShort).writeVarint(pastLong);
+        }
+    }
+
+    static ToGroup read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Validate(in.readInt(), in.readList(ByteReader::readInt), Attempt.read(in));
+            case 2 -> new Check(in.readInt(), Attempt.read(in));
+            case 3 -> new Ballot(AttemptId.read(in), in.readInt(), Vote.read(in), in.readBoolean());
+            case 4 -> new Fence(in.readInt(), TxId.read(in));
+            case 5 ->
+                new QueueForTurn(
+                        in.readInt(),
+                        TxId.read(in),
+                        in.readInt(),
+                        in.readVarint(),
+                        in.readString(),
+                        in.readList(Claim::read));
+            case 6 -> new LeaveTurn(TxId.read(in), in.readInt());
+            case 7 -> new Follow(in.readVarint(), in.readBoolean());
+            case 8 -> new Want(in.readVarint());
+            case 9 -> new AskLatest(in.readVarint());
+            case 10 -> new AskCopy(in.readLong(), in.readInt(), in.readVarint(), in.readInt());
+            case 11 -> new Aged(in.readVarint(), in.readVarint());
+            default -> throw new MalformedException("unknown kind of message to a group: " + kind);
+        };
+    }
+}

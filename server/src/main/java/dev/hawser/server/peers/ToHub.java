@@ -1,0 +1,80 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.wire.Message;
+
+/** What leaders send to the part of a gateway that follows groups. All replicas would send the same feed. */
+public sealed interface ToHub extends Message {
+    /**
+     * Continues a group's feed, for a hub that has exactly the previous index.
+     *
+     * @param closed nothing at or below this time will come in a later feed
+     * @param entries pairs of a share (varint) and a {@code LogEntry}, in the order applied: they may lie above the
+     *     closed time, and out of time order
+     */
+    record Feed(int group, long previousIndex, long index, long closed, Slice entries) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(1)
+                    .writeVarint(group)
+                    .writeVarint(previousIndex)
+                    .writeVarint(index)
+                    .writeVarint(closed)
+                    .writeSlice(entries);
+        }
+    }
+
+    /**
+     * Starts the feed at an index, for a hub that had none or is too far behind. If the index is above the hub's, its
+     * copies of the group's shares are useless; if not, this is a stray and means nothing.
+     */
+    record FeedStart(int group, long index, long closed) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(2).writeVarint(group).writeVarint(index).writeVarint(closed);
+        }
+    }
+
+    /** Answers {@code AskLatest}. */
+    record Latest(int group, long round, long time) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(3).writeVarint(group).writeVarint(round).writeVarint(time);
+        }
+    }
+
+    /**
+     * Answers {@code AskCopy}. The copy holds exactly the feed up to the index. Chunks with different indexes are
+     * from different copies, as when two leaders were asked.
+     *
+     * @param data for {@code ShareObjects.load}
+     */
+    record CopyChunk(int group, long copy, int chunk, boolean last, long index, Slice data) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(4)
+                    .writeVarint(group)
+                    .writeLong(copy)
+                    .writeVarint(chunk)
+                    .writeBoolean(last)
+                    .writeVarint(index)
+                    .writeSlice(data);
+        }
+    }
+
+    static ToHub read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Feed(in.readInt(), in.readVarint(), in.readVarint(), in.readVarint(), in.readSlice());
+            case 2 -> new FeedStart(in.readInt(), in.readVarint(), in.readVarint());
+            case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint());
+            case 4 ->
+                new CopyChunk(
+                        in.readInt(), in.readLong(), in.readInt(), in.readBoolean(), in.readVarint(), in.readSlice());
+            default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
+        };
+    }
+}

@@ -1,0 +1,58 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Message;
+
+/** What leaders answer to the part of a gateway that serves sessions. */
+public sealed interface ToLane extends Message {
+    /** Answers {@code Validate} and {@code Check}. */
+    record Voted(AttemptId attempt, int group, Vote vote) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(1));
+            vote.write(out.writeVarint(group));
+        }
+    }
+
+    /** Answers {@code Fence}. The time is that of the commit, or 0. */
+    record Fenced(TxId id, int group, Finding finding, long time) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(2));
+            out.writeVarint(group).writeEnum(finding).writeVarint(time);
+        }
+    }
+
+    /** The turn has come in this group. A view at the time holds the latest writes to all that it claims here. */
+    record TurnReady(TxId id, int request, int group, long time) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(3));
+            out.writeVarint(request).writeVarint(group).writeVarint(time);
+        }
+    }
+
+    /** What a group knows of a fenced id. */
+    enum Finding {
+        COMMITTED,
+        /** It has not committed here, and never will. */
+        NOTHING,
+        /** An attempt is prepared here, so ask again. */
+        UNDECIDED,
+        /** It was born below the floor, and there is no record of a commit. */
+        EXPIRED
+    }
+
+    static ToLane read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
+            case 2 -> new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint());
+            case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
+            default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
+        };
+    }
+}

@@ -1,0 +1,57 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Denial;
+
+/** What a group says of an attempt. It follows from the group's applied log, so it is durable. */
+public sealed interface Vote {
+    void write(ByteWriter out);
+
+    /** The group has prepared the attempt, which commits at the highest proposal if every group does so. */
+    record Yes(long proposal) implements Vote {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(1).writeVarint(proposal);
+        }
+    }
+
+    /** The attempt has committed, in every group. */
+    record Committed(long time) implements Vote {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(2).writeVarint(time);
+        }
+    }
+
+    /** The attempt will never commit. */
+    record No(Denial denial) implements Vote {
+        @Override
+        public void write(ByteWriter out) {
+            denial.write(out.writeByte(3));
+        }
+    }
+
+    /**
+     * The id was born below the group's floor, so the attempt cannot commit now, but may have done so long ago. A
+     * group that still holds it undecided may take this as a no, since floors wait for undecided attempts.
+     */
+    record Expired() implements Vote {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(4);
+        }
+    }
+
+    static Vote read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Yes(in.readVarint());
+            case 2 -> new Committed(in.readVarint());
+            case 3 -> new No(Denial.read(in));
+            case 4 -> new Expired();
+            default -> throw new MalformedException("unknown kind of vote " + kind);
+        };
+    }
+}

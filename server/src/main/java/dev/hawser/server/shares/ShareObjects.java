@@ -1,0 +1,150 @@
+package dev.hawser.server.shares;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.Cursor;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.OrderedMap;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.objects.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current objects of one share, and its recent deletes. No older version is kept: the time of each key's last
+ * write is enough to validate a read, and to work out the net change since any view.
+ */
+public final class ShareObjects {
+    private final TreeEditor<Stored> objects = new TreeEditor<>();
+    private final TreeEditor<Long> deleteTimes = new TreeEditor<>();
+    /** The same deletes under keys that start with their time, so that the recent and the old are found at once. */
+    private final TreeEditor<Key> deletesByTime = new TreeEditor<>();
+
+    private long lastWrite;
+    private long horizon;
+
+    public @Nullable Stored get(Key key) {
+        return objects.get(key);
+    }
+
+    public OrderedMap<Stored> objects() {
+        return objects;
+    }
+
+    /** Returns the highest time of any write so far. */
+    public long lastWrite() {
+        return lastWrite;
+    }
+
+    /** Returns the time of the newest forgotten delete. */
+    public long horizon() {
+        return horizon;
+    }
+
+    public void apply(Change change, long time) {
+        lastWrite = Math.max(lastWrite, time);
+        Key key = change.key();
+        if (change instanceof Change.Delete) {
+            if (objects.remove(key) != null) {
+                rememberDelete(key, time);
+            }
+            return;
+        }
+        objects.update(key, before -> {
+            if (before == null) {
+                forgetDelete(key);
+                return new Stored(time, Objects.requireNonNull(change.applyTo(null)));
+            }
+            // Adds that commute can be applied out of time order.
+            return new Stored(Math.max(time, before.time()), Objects.requireNonNull(change.applyTo(before.object())));
+        });
+    }
+
+    /** Returns a key of the span that was written after the time, as far as is remembered, or null. */
+    public @Nullable Key writtenAfter(Span span, long time) {
+        if (lastWrite <= time) {
+            return null;
+        }
+        if (span instanceof KeyRange range) {
+            return writtenAfter(range, time);
+        }
+        return lastWriteOf(span.from()) > time ? span.from() : null;
+    }
+
+    /** Returns the time of the key's last write or delete, or 0 if none is remembered. */
+    public long lastWriteOf(Key key) {
+        Stored stored = objects.get(key);
+        if (stored != null) {
+            return stored.time();
+        }
+        Long deleted = deleteTimes.get(key);
+        return deleted == null ? 0 : deleted;
+    }
+
+    public void forgetDeletesThrough(long time) {
+        List<Key> old = new ArrayList<>();
+        var range = new KeyRange(Key.EMPTY, Key.EMPTY.plusLong(Math.max(0, time) + 1));
+        for (Cursor<Key> deletes = deletesByTime.scan(range); deletes.next(); ) {
+            old.add(deletes.value());
+        }
+        for (Key key : old) {
+            horizon = Math.max(horizon, forgetDelete(key));
+        }
+    }
+
+    /** Returns the present state, in constant time. */
+    public ShareCopy freeze() {
+        return new ShareCopy(objects.freeze(), deleteTimes.freeze(), lastWrite, horizon);
+    }
+
+    /** Adds a chunk that {@link ShareCopy#chunks} made. */
+    public void load(ByteReader chunk) {
+        lastWrite = chunk.readVarint();
+        horizon = chunk.readVarint();
+        while (chunk.hasMore()) {
+            Key key = Key.read(chunk);
+            long time = chunk.readVarint();
+            if (chunk.readBoolean()) {
+                objects.put(key, new Stored(time, chunk.readBytes()));
+            } else {
+                rememberDelete(key, time);
+            }
+        }
+    }
+
+    private @Nullable Key writtenAfter(KeyRange range, long time) {
+        for (Cursor<Stored> present = objects.scan(range); present.next(); ) {
+            if (present.value().time() > time) {
+                return present.key();
+            }
+        }
+        var recent = new KeyRange(Key.EMPTY.plusLong(time + 1), Key.RESERVED);
+        for (Cursor<Key> deletes = deletesByTime.scan(recent); deletes.next(); ) {
+            if (range.contains(deletes.value())) {
+                return deletes.value();
+            }
+        }
+        return null;
+    }
+
+    private void rememberDelete(Key key, long time) {
+        deleteTimes.put(key, time);
+        deletesByTime.put(timeFirst(time, key), key);
+    }
+
+    private long forgetDelete(Key key) {
+        Long time = deleteTimes.remove(key);
+        if (time == null) {
+            return 0;
+        }
+        deletesByTime.remove(timeFirst(time, key));
+        return time;
+    }
+
+    private static Key timeFirst(long time, Key key) {
+        return Key.EMPTY.plusLong(time).plus(key.bytes());
+    }
+}
