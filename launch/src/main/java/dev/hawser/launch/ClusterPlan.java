@@ -1,0 +1,97 @@
+package dev.hawser.launch;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The shape of a cluster on one machine. Store servers have the ids from 1, and separate gateways those that follow.
+ *
+ * <pre>{@code ClusterPlan.servers(5).replicas(3).groups(10).setting("threads.store", "2")}</pre>
+ */
+public final class ClusterPlan {
+    /** Chooses the address at which one server reaches another, such as that of a proxy between them. */
+    @FunctionalInterface
+    public interface Router {
+        /** Is asked once for each ordered pair, before either starts. {@code address} is where {@code to} listens. */
+        String route(int from, int to, String address);
+    }
+
+    final int servers;
+    final Map<String, String> settings = new LinkedHashMap<>();
+    final List<String> jvmOptions = new ArrayList<>();
+    int replicas;
+    int groups;
+    int gateways;
+    int firstPort;
+    boolean secured;
+    Router router = (from, to, address) -> address;
+
+    private ClusterPlan(int servers) {
+        this.servers = atLeast(1, servers, "servers");
+        this.replicas = servers >= 3 ? 3 : 1;
+        this.groups = 2 * servers;
+    }
+
+    /** Plans servers that are both store and gateway, with two groups each, and three replicas if they suffice. */
+    public static ClusterPlan servers(int count) {
+        return new ClusterPlan(count);
+    }
+
+    public ClusterPlan replicas(int count) {
+        if ((count != 1 && count != 3 && count != 5) || count > servers) {
+            throw new IllegalArgumentException(
+                    "replicas must be 1, 3 or 5, and at most the " + servers + " servers, not " + count);
+        }
+        replicas = count;
+        return this;
+    }
+
+    public ClusterPlan groups(int count) {
+        groups = atLeast(1, count, "groups");
+        return this;
+    }
+
+    /** Adds servers that are only gateways. If there are any, clients are sent to them alone. */
+    public ClusterPlan gateways(int count) {
+        gateways = atLeast(0, count, "gateways");
+        return this;
+    }
+
+    /** Uses consecutive ports from this one, in place of any that are free. */
+    public ClusterPlan firstPort(int port) {
+        firstPort = atLeast(1, port, "the first port");
+        return this;
+    }
+
+    /** Turns on TLS and tokens, with certificates and keys made for the occasion. */
+    public ClusterPlan secured() {
+        secured = true;
+        return this;
+    }
+
+    /** Adds a setting to every server's configuration, by its dotted key. */
+    public ClusterPlan setting(String key, String value) {
+        settings.put(key, value);
+        return this;
+    }
+
+    /** Adds options for every server's JVM. */
+    public ClusterPlan jvmOptions(String... options) {
+        jvmOptions.addAll(List.of(options));
+        return this;
+    }
+
+    public ClusterPlan router(Router router) {
+        this.router = router;
+        return this;
+    }
+
+    private static int atLeast(int min, int value, String what) {
+        if (value < min) {
+            throw new IllegalArgumentException(what + " must be at least " + min + ", not " + value);
+        }
+        return value;
+    }
+}

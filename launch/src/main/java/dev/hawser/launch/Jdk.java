@@ -1,0 +1,72 @@
+package dev.hawser.launch;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** An installed JDK. The {@code hawser} script chooses and sets one up by the same rules. */
+public record Jdk(Path home, int version) {
+    private static final Pattern VERSION = Pattern.compile("^JAVA_VERSION=\"(\\d+)", Pattern.MULTILINE);
+
+    /** Returns the JDK in {@code HAWSER_JAVA_HOME}, or else the newest in the usual places. */
+    public static Jdk newest() {
+        var running = new Jdk(
+                Path.of(System.getProperty("java.home")), Runtime.version().feature());
+        String chosen = System.getenv("HAWSER_JAVA_HOME");
+        if (chosen != null) {
+            return at(Path.of(chosen)).orElse(running);
+        }
+        return Stream.of(
+                        "/usr/lib/jvm",
+                        "/Library/Java/JavaVirtualMachines",
+                        System.getProperty("user.home") + "/.sdkman/candidates/java")
+                .flatMap(folder -> children(Path.of(folder)).stream())
+                .flatMap(home -> at(home).or(() -> at(home.resolve("Contents/Home"))).stream())
+                .reduce(running, (best, other) -> other.version > best.version ? other : best);
+    }
+
+    public Path tool(String name) {
+        return home.resolve("bin").resolve(name);
+    }
+
+    /** Returns options for short pauses: generational ZGC where there is one, as pauses decide a commit's tail. */
+    List<String> collectorOptions() {
+        if (version < 21) {
+            return List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+        }
+        return version < 23 ? List.of("-XX:+UseZGC", "-XX:+ZGenerational") : List.of("-XX:+UseZGC");
+    }
+
+    List<String> commonOptions() {
+        var options =
+                new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-Dio.netty.leakDetection.level=disabled"));
+        if (version >= 23) {
+            options.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
+        }
+        return options;
+    }
+
+    private static Optional<Jdk> at(Path home) {
+        try {
+            var version = VERSION.matcher(Files.readString(home.resolve("release")));
+            return version.find() && Files.isExecutable(home.resolve("bin/java"))
+                    ? Optional.of(new Jdk(home, Integer.parseInt(version.group(1))))
+                    : Optional.empty();
+        } catch (IOException notAJdk) {
+            return Optional.empty();
+        }
+    }
+
+    private static List<Path> children(Path folder) {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.sorted().toList();
+        } catch (IOException missing) {
+            return List.of();
+        }
+    }
+}

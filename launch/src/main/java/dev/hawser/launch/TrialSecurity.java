@@ -1,0 +1,105 @@
+package dev.hawser.launch;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.hawser.server.host.config.SecurityConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A folder of certificates and keys for trying security out: an authority, a servers' certificate, a token signer. */
+public record TrialSecurity(Path folder) {
+    /** The grant that allows everything. */
+    public static final String ADMIN = "admin:*";
+
+    private static final Duration ADMIN_TOKEN_LIFE = Duration.ofDays(30);
+
+    /** Fills a folder, with a certificate that is good for loopback and for the given host names and addresses. */
+    public static TrialSecurity create(Path folder, List<String> hosts) {
+        var trial = new TrialSecurity(folder.toAbsolutePath());
+        if (Files.exists(trial.authority())) {
+            throw new IllegalArgumentException(
+                    folder + " already holds certificates. Use them, or name another folder.");
+        }
+        try {
+            Files.createDirectories(folder);
+            var authority = new TrialAuthority();
+            authority.writeCertificate(trial.authority());
+            authority.issue("server", hosts, true, folder);
+            ECKey signer =
+                    new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
+            TrialAuthority.writeSecret(trial.signerFile(), signer.toJSONString());
+            Files.writeString(trial.tokenKeys(), new JWKSet(signer.toPublicJWK()).toString());
+            TrialAuthority.writeSecret(trial.adminTokenFile(), trial.token("admin", ADMIN_TOKEN_LIFE, ADMIN));
+            return trial;
+        } catch (IOException | GeneralSecurityException | JOSEException failure) {
+            throw new IllegalStateException("Cannot make certificates in " + folder + ": " + failure, failure);
+        }
+    }
+
+    /** Returns the PEM file that clients trust. */
+    public Path authority() {
+        return folder.resolve("authority.pem");
+    }
+
+    /** Returns the JWKS file with which servers check tokens. */
+    public Path tokenKeys() {
+        return folder.resolve("token-keys.json");
+    }
+
+    public Path adminTokenFile() {
+        return folder.resolve("admin.token");
+    }
+
+    /** Returns the settings that secure a server with these files. */
+    public Map<String, String> serverSettings() {
+        return new TreeMap<>(Map.of(
+                "security.certificate", folder.resolve("server.pem").toString(),
+                "security.key", folder.resolve("server.key").toString(),
+                "security.authority", authority().toString(),
+                "security.token-key", tokenKeys().toString()));
+    }
+
+    /** Signs a token. A grant is a right and a pattern of share names, such as {@code write:yard/*}. */
+    public String token(String subject, Duration life, String... grants) {
+        try {
+            ECKey signer = ECKey.parse(Files.readString(signerFile()));
+            var claims = new JWTClaimsSet.Builder()
+                    .subject(subject)
+                    .audience(SecurityConfig.DEFAULT_AUDIENCE)
+                    .expirationTime(Date.from(Instant.now().plus(life)))
+                    .claim("hawser", List.of(grants))
+                    .build();
+            var token = new SignedJWT(
+                    new JWSHeader.Builder(JWSAlgorithm.ES256)
+                            .keyID(signer.getKeyID())
+                            .build(),
+                    claims);
+            token.sign(new ECDSASigner(signer));
+            return token.serialize();
+        } catch (IOException | ParseException | JOSEException failure) {
+            throw new IllegalStateException(
+                    "Cannot sign with " + signerFile() + ", which 'hawser security init' makes: " + failure, failure);
+        }
+    }
+
+    private Path signerFile() {
+        return folder.resolve("token-signer.json");
+    }
+}

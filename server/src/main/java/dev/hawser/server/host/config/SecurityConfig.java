@@ -1,0 +1,68 @@
+package dev.hawser.server.host.config;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a secured server needs. Security is all or nothing: TLS without tokens would let anyone in, and tokens without
+ * TLS could be stolen.
+ *
+ * @param certificate this server's certificate chain, in PEM
+ * @param key its private key, in PEM (PKCS #8)
+ * @param authority the authorities that sign servers' certificates, in PEM
+ * @param tokenKeys a file or address with the public keys that tokens are signed by
+ */
+public record SecurityConfig(
+        Path certificate,
+        Path key,
+        Path authority,
+        URI tokenKeys,
+        @Nullable String tokenIssuer,
+        String tokenAudience) {
+    public static final String DEFAULT_AUDIENCE = "hawser";
+
+    private static final String CERTIFICATE = "security.certificate";
+    private static final String KEY = "security.key";
+    private static final String AUTHORITY = "security.authority";
+    private static final String TOKEN_KEY = "security.token-key";
+    private static final String JWKS_URL = "security.jwks-url";
+    private static final String ISSUER = "security.token-issuer";
+    private static final String AUDIENCE = "security.token-audience";
+
+    static boolean isWanted(Settings settings) {
+        return Stream.of(CERTIFICATE, KEY, AUTHORITY, TOKEN_KEY, JWKS_URL, ISSUER, AUDIENCE)
+                .anyMatch(settings::has);
+    }
+
+    static SecurityConfig from(Settings settings) {
+        if (settings.has(TOKEN_KEY) == settings.has(JWKS_URL)) {
+            settings.reject(TOKEN_KEY, "or '" + JWKS_URL + "' must be set, and not both");
+        }
+        Optional<URI> keyFile = settings.readableFile(TOKEN_KEY).map(Path::toUri);
+        Optional<URI> keyAddress = settings.text(JWKS_URL).map(url -> jwksAddress(settings, url));
+        return new SecurityConfig(
+                requiredFile(settings, CERTIFICATE),
+                requiredFile(settings, KEY),
+                requiredFile(settings, AUTHORITY),
+                keyFile.or(() -> keyAddress).orElse(URI.create("")),
+                settings.text(ISSUER).orElse(null),
+                settings.text(AUDIENCE).orElse(DEFAULT_AUDIENCE));
+    }
+
+    private static Path requiredFile(Settings settings, String key) {
+        settings.require(key, "a secured server needs it. 'hawser security init' makes files for a trial");
+        return settings.readableFile(key).orElse(Path.of(""));
+    }
+
+    private static @Nullable URI jwksAddress(Settings settings, String url) {
+        // Whoever can change the keys in transit can sign any token.
+        if (url.matches("(https://[\\w.:\\[\\]-]+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?)(/[\\w./~?=&-]*)?")) {
+            return URI.create(url);
+        }
+        settings.reject(JWKS_URL, "must be an https:// address, or an http:// one on localhost, not " + url);
+        return null;
+    }
+}

@@ -1,0 +1,93 @@
+package dev.hawser.server.host.config;
+
+import dev.hawser.net.channel.Addresses;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a server is told at start-up. docs/configuration.md describes each setting.
+ *
+ * @param advertise the address at which others reach this server
+ * @param seeds servers to learn the directory from, by id
+ * @param routes addresses that this server uses for others, whatever they advertise
+ * @param monitor where metrics and health are served, if anywhere
+ */
+public record ServerConfig(
+        int id,
+        String listen,
+        String advertise,
+        Path data,
+        boolean store,
+        boolean gateway,
+        String zone,
+        Map<Integer, String> seeds,
+        Map<Integer, String> routes,
+        int storeThreads,
+        int gatewayThreads,
+        int maxConnections,
+        @Nullable String monitor,
+        String logLevel,
+        @Nullable SecurityConfig security) {
+    public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
+
+    private static final int MAX_ID = 32_767;
+    private static final int MAX_THREADS = 64;
+    private static final String OPEN_NETWORK = "security.allow-unsecured-network";
+
+    /**
+     * Reads a configuration.
+     *
+     * @param overrides values by dotted key, which win over the file's
+     * @throws StartupException naming every mistake
+     */
+    public static ServerConfig load(@Nullable Path file, Map<String, String> overrides) {
+        var settings = new Settings(file, overrides);
+        settings.require("id", "give each server a number of its own, such as id = 1");
+        settings.require("data", "name this server's data folder, such as data = \"/var/lib/hawser\"");
+        List<String> roles = settings.choices("roles", List.of("store", "gateway"));
+        String listen = settings.address("listen").orElse(DEFAULT_ADDRESS);
+        int cores = Runtime.getRuntime().availableProcessors();
+        int defaultThreads = Math.max(1, Math.min(4, cores / 4));
+        var config = new ServerConfig(
+                settings.number("id", 1, MAX_ID, 1),
+                listen,
+                settings.address("advertise").orElse(listen),
+                settings.path("data").orElse(Path.of("")),
+                roles.contains("store"),
+                roles.contains("gateway"),
+                settings.text("zone").orElse(""),
+                settings.addressesById("seeds"),
+                settings.addressesById("routes"),
+                settings.number("threads.store", 1, MAX_THREADS, defaultThreads),
+                settings.number("threads.gateway", 1, MAX_THREADS, defaultThreads),
+                settings.number("limits.connections", 1, 1_000_000, 20_000),
+                settings.address("monitor.listen").orElse(null),
+                settings.choice("log.level", "info", List.of("error", "warn", "info", "debug", "trace")),
+                SecurityConfig.isWanted(settings) ? SecurityConfig.from(settings) : null);
+        config.checkExposure(settings);
+        settings.finish();
+        return config;
+    }
+
+    private void checkExposure(Settings settings) {
+        boolean mayBeOpen = settings.flag(OPEN_NETWORK);
+        try {
+            InetAddress bound = InetAddress.getByName(Addresses.parse(listen).getHostString());
+            if (!bound.isLoopbackAddress() && security == null && !mayBeOpen) {
+                settings.reject(
+                        "listen",
+                        "would let anyone on the network read and change everything. Set up [security]"
+                                + " (docs/security.md), or set " + OPEN_NETWORK + " = true");
+            }
+            if (bound.isAnyLocalAddress() && !settings.has("advertise")) {
+                settings.reject("advertise", "is missing: others cannot reach this server at " + listen);
+            }
+        } catch (UnknownHostException unknown) {
+            settings.reject("listen", "names an unknown host");
+        }
+    }
+}

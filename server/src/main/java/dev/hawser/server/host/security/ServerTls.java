@@ -1,0 +1,82 @@
+package dev.hawser.server.host.security;
+
+import dev.hawser.server.host.config.SecurityConfig;
+import dev.hawser.server.host.config.StartupException;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * Both ends of a server's TLS.
+ *
+ * <p>Clients and servers share a port, so a certificate is optional in the handshake and demanded of whoever then claims
+ * to be a server. An authority may sign other things too, so a server's certificate must also name {@link #SERVER_URI}.
+ */
+public final class ServerTls {
+    /** The subject alternative name that makes a certificate a server's. */
+    public static final String SERVER_URI = "urn:hawser:server";
+
+    private static final int URI_NAME_TYPE = 6;
+
+    private final SslContext accepting;
+    private final SslContext connecting;
+
+    public ServerTls(SecurityConfig config) {
+        var certificate = config.certificate().toFile();
+        var key = config.key().toFile();
+        var authority = config.authority().toFile();
+        try {
+            CertificateCheck.verify(config);
+            accepting = SslContextBuilder.forServer(certificate, key)
+                    .trustManager(authority)
+                    .clientAuth(ClientAuth.OPTIONAL)
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+            // Servers are told apart by id in their own handshake, so that a route may lead through any address.
+            connecting = SslContextBuilder.forClient()
+                    .keyManager(certificate, key)
+                    .trustManager(authority)
+                    .endpointIdentificationAlgorithm(null)
+                    .protocols("TLSv1.3")
+                    .build();
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException wrong) {
+            throw new StartupException(
+                    "Cannot use the certificate " + certificate + " with the key " + key + " and the authority "
+                            + authority + ": " + wrong.getMessage() + ". See docs/security.md.",
+                    wrong);
+        }
+    }
+
+    public SslHandler newAcceptingHandler(ByteBufAllocator allocator) {
+        return accepting.newHandler(allocator);
+    }
+
+    public SslHandler newConnectingHandler(ByteBufAllocator allocator) {
+        return connecting.newHandler(allocator);
+    }
+
+    /** Tells whether the other end of a channel, whose TLS handshake is done, has proved that it is a server. */
+    public static boolean isFromServer(Channel channel) {
+        try {
+            var session = channel.pipeline().get(SslHandler.class).engine().getSession();
+            return namesServer((X509Certificate) session.getPeerCertificates()[0]);
+        } catch (SSLPeerUnverifiedException | CertificateParsingException unproven) {
+            return false;
+        }
+    }
+
+    static boolean namesServer(X509Certificate certificate) throws CertificateParsingException {
+        Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+        return names != null && names.contains(List.of(URI_NAME_TYPE, SERVER_URI));
+    }
+}
