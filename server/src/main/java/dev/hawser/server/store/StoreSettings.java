@@ -1,0 +1,32 @@
+package dev.hawser.server.store;
+
+import dev.hawser.kernel.runtime.Micros;
+import java.time.Duration;
+
+/**
+ * What can be set of the store. All servers of a cluster should agree on it, though no promise rests on that.
+ *
+ * @param shortRetentionMicros how long every outcome is kept
+ * @param longRetentionMicros how long a commit is kept that its sender has not acknowledged
+ * @param deleteRetentionMicros how long deletes are remembered, and so how old a snapshot may be that reads an absence
+ * @param parkAfterMicros how long an undecided attempt may hold back views
+ * @param feedTailBytes how much of its feed a replica keeps for hubs that have fallen behind
+ * @param chunkBytes the size of the pieces of copies and checkpoints
+ */
+public record StoreSettings(
+        long shortRetentionMicros,
+        long longRetentionMicros,
+        long deleteRetentionMicros,
+        long parkAfterMicros,
+        int feedTailBytes,
+        int chunkBytes) {
+
+    /** An id's birth is a little older than the id, so the retentions have five minutes to spare. */
+    public static final StoreSettings DEFAULT = new StoreSettings(
+            Micros.of(Duration.ofMinutes(65)),
+            Micros.of(Duration.ofDays(1).plusMinutes(5)),
+            Micros.ofSeconds(60),
+            Micros.ofSeconds(2),
+            8 << 20,
+            512 << 10);
+}
