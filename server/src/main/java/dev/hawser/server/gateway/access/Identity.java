@@ -1,0 +1,32 @@
+package dev.hawser.server.gateway.access;
+
+import java.util.List;
+
+/**
+ * The bearer of a token.
+ *
+ * @param name for people, in reports and logs
+ * @param owner what the ids of its transactions carry: not negative, and the same at every gateway and for every token
+ *     of one name
+ * @param validForMicros how long the token lasts from the moment of the check, or {@link #FOREVER}
+ */
+public record Identity(String name, int owner, long validForMicros, List<Grant> grants) {
+    public static final long FOREVER = Long.MAX_VALUE;
+
+    /** Everybody's identity in a cluster without access control. */
+    public static final Identity UNRESTRICTED =
+            new Identity("anonymous", 0, FOREVER, List.of(new Grant(Right.ADMIN, Grant.EVERY_SHARE)));
+
+    public Identity {
+        grants = List.copyOf(grants);
+    }
+
+    public boolean may(Right right, String share) {
+        return grants.stream().anyMatch(grant -> grant.allows(right, share));
+    }
+
+    /** Tells whether it has the admin right on every share, which whatever concerns the whole cluster takes. */
+    public boolean isAdmin() {
+        return grants.contains(new Grant(Right.ADMIN, Grant.EVERY_SHARE));
+    }
+}
