@@ -1,0 +1,35 @@
+package dev.hawser.server;
+
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.store.StoreSettings;
+import java.util.List;
+
+/**
+ * What one server is told when it starts.
+ *
+ * @param self this server, as it registers in the directory
+ * @param seeds servers to learn the directory from, which the mesh knows how to reach
+ * @param storeLoops how many loops the replicas are spread over
+ * @param lanes how many loops serve sessions
+ */
+public record ServerSettings(
+        Member self, List<Integer> seeds, int storeLoops, int lanes, StoreSettings store, GatewaySettings gateway) {
+
+    /** Returns the settings of a small server. */
+    public static ServerSettings of(Member self, List<Integer> seeds) {
+        return new ServerSettings(self, List.copyOf(seeds), 2, 1, StoreSettings.DEFAULT, GatewaySettings.DEFAULT);
+    }
+
+    public ServerSettings withLoops(int storeLoops, int lanes) {
+        return new ServerSettings(self, seeds, storeLoops, lanes, store, gateway);
+    }
+
+    public ServerSettings withStore(StoreSettings store) {
+        return new ServerSettings(self, seeds, storeLoops, lanes, store, gateway);
+    }
+
+    public ServerSettings withGateway(GatewaySettings gateway) {
+        return new ServerSettings(self, seeds, storeLoops, lanes, store, gateway);
+    }
+}

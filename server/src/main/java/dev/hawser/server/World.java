@@ -1,0 +1,35 @@
+package dev.hawser.server;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.replication.world.Mesh;
+
+/** All that a {@link Server} gets from outside. A real process and the simulation each provide one. */
+public interface World {
+    /**
+     * Returns a new loop, which the caller of {@link Server#stop} ends afterwards. It is called only while the server
+     * starts. Gateway lanes are named {@code lane-0}, {@code lane-1} and so on. Loops whose names start with {@code
+     * disk} block on the disk.
+     */
+    Loop loop(String name);
+
+    Mesh mesh();
+
+    Disk disk();
+
+    /** Tells the mesh which cluster this server belongs to. Until then it may talk to any. Any loop may call it. */
+    void joinCluster(long cluster);
+
+    /** Tells the mesh where a server is. Any loop may call it. */
+    void locate(int server, String address);
+
+    /** Measures the process. It is called on a loop that may block. */
+    Usage usage();
+
+    /**
+     * What the process has used.
+     *
+     * @param liveHeapBytes the heap in use after the latest collection
+     */
+    record Usage(long cpuMicros, long liveHeapBytes) {}
+}

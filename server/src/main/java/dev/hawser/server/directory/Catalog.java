@@ -1,0 +1,50 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.peers.Roster;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a gateway needs of the directory. Any thread may call any method.
+ *
+ * <p>The plain getters read this server's copy, which may be behind. The others answer on the given loop, never within
+ * the call, and always: after a few seconds without the directory's majority, with {@code UNAVAILABLE}.
+ */
+public interface Catalog extends Roster {
+    /** Returns the cluster's id, or 0 while this server has no copy of the directory. */
+    long cluster();
+
+    /** Returns the addresses of the gateways that processes should use. */
+    List<String> gateways();
+
+    @Nullable
+    ShareEntry share(int id);
+
+    @Nullable
+    ShareEntry share(String name);
+
+    /**
+     * Finds shares, in the order of their names. Those in this server's copy need no other server. It fails with
+     * {@code NO_SUCH_SHARE}, or with {@code INVALID} for a bad name or too many shares.
+     *
+     * @param create whether to create those that are missing
+     */
+    void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer);
+
+    /** Finds shares by id, in that order, or fails with {@code NO_SUCH_SHARE}. */
+    void findByIds(List<Integer> ids, Loop loop, Answer<List<ShareEntry>> answer);
+
+    /** Lists, by name, every share with the prefix that was created before the call. */
+    void list(String prefix, Loop loop, Answer<List<ShareEntry>> answer);
+
+    /**
+     * Answers with a number of groups such that no later group will ever commit the id. It fails with {@code INVALID}
+     * if the id's birth lies in the future.
+     */
+    void fence(TxId id, Loop loop, Answer<Integer> answer);
+
+    /** Carries out an operator's command. The caller has checked the right to. Arguments and result are JSON. */
+    void admin(String command, String arguments, Loop loop, Answer<String> answer);
+}
