@@ -44,6 +44,16 @@ public final class Cursor<V> {
         return PackedKeys.compare(path[leafDepth].keys, indexes[leafDepth], end) < 0;
     }
 
+    /** Moves both cursors, which stand on the same key, to the end of the largest subtree that they have in common. */
+    void skipSharedWith(Cursor<V> other) {
+        for (int mine = leafDepth, theirs = other.leafDepth;
+                mine >= 0 && theirs >= 0 && path[mine] == other.path[theirs];
+                mine--, theirs--) {
+            indexes[mine] = path[mine].slots.length - 1;
+            other.indexes[theirs] = indexes[mine];
+        }
+    }
+
     public Key key() {
         return Key.wrap(PackedKeys.get(path[leafDepth].keys, indexes[leafDepth]));
     }

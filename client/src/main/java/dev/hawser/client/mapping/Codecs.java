@@ -1,0 +1,98 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.MappingException;
+import dev.hawser.Ref;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Builds the codec of a class and of all that it holds or refers to, so that an unsupported type fails before any write. */
+final class Codecs {
+    private final Map<Class<?>, RecordCodec> records = new HashMap<>();
+
+    private Codecs() {}
+
+    static Codec of(Class<?> type) {
+        return new Codecs().build(type, "the collection's value");
+    }
+
+    private Codec build(Type type, String place) {
+        if (type instanceof Class<?> plain) {
+            return buildPlain(plain, place);
+        }
+        if (type instanceof ParameterizedType generic) {
+            return buildGeneric(generic, place);
+        }
+        throw unsupported(type, place, "Name a concrete type, without wildcards or type variables.");
+    }
+
+    private Codec buildPlain(Class<?> type, String place) {
+        Codec known = type.isRecord() ? records.get(type) : ScalarCodec.of(type);
+        if (known != null) {
+            return known;
+        }
+        if (type.isEnum()) {
+            return new EnumCodec(type);
+        }
+        if (type.isRecord()) {
+            RecordCodec codec = new RecordCodec(type);
+            records.put(type, codec);
+            codec.mapComponents(this::build);
+            return codec;
+        }
+        throw unsupported(type, place, adviceFor(type));
+    }
+
+    private Codec buildGeneric(ParameterizedType type, String place) {
+        Class<?> raw = (Class<?>) type.getRawType();
+        Type[] arguments = type.getActualTypeArguments();
+        if (raw == List.class) {
+            return new ListCodec(build(arguments[0], place));
+        }
+        if (raw == Set.class) {
+            return new SetCodec(build(arguments[0], place));
+        }
+        if (raw == Map.class) {
+            return new MapCodec(build(arguments[0], place), build(arguments[1], place));
+        }
+        if (raw == Optional.class) {
+            return new OptionalCodec(build(arguments[0], place));
+        }
+        if (raw == Ref.class && arguments[0] instanceof Class<?> target) {
+            buildPlain(target, place);
+            return new RefCodec(target);
+        }
+        throw unsupported(type, place, raw == Ref.class ? "Name the class of its target." : adviceFor(raw));
+    }
+
+    private static String adviceFor(Class<?> type) {
+        if (List.of(List.class, Set.class, Map.class, Optional.class, Ref.class).contains(type)) {
+            return "Make it a component of a record, with its type arguments.";
+        }
+        if (type.isArray()) {
+            return "Use a List; the only supported array is byte[].";
+        }
+        if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
+            return "Declare it as List, Set or Map.";
+        }
+        if (java.util.Date.class.isAssignableFrom(type)) {
+            return "Use Instant, or another type of java.time.";
+        }
+        if (type.isRecord()) {
+            return "Use a record without type parameters.";
+        }
+        if (type.isInterface()) {
+            return "Use a record. For a choice of types, give it one nullable component for each.";
+        }
+        return "Use a record, an enum or one of the types that the documentation of Share lists.";
+    }
+
+    private static MappingException unsupported(Type type, String place, String advice) {
+        return new MappingException("Cannot share " + type.getTypeName() + ", the type of " + place + ". " + advice);
+    }
+}

@@ -1,0 +1,32 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.kernel.bytes.Slice;
+import java.util.Optional;
+
+/** Stores an optional as its content or null, so that a field may change between optional and nullable. */
+record OptionalCodec(Codec content) implements Codec {
+    @Override
+    public byte[] encode(Object value) {
+        return content.encodeNullable(((Optional<?>) value).orElse(null));
+    }
+
+    @Override
+    public Object decode(Slice value) {
+        return Optional.ofNullable(content.decode(value));
+    }
+
+    @Override
+    public Object whenNull() {
+        return Optional.empty();
+    }
+
+    @Override
+    public boolean evolves() {
+        return content.evolves();
+    }
+
+    @Override
+    public byte[] overwrite(byte[] stored, byte[] fresh) {
+        return content.overwrite(stored, fresh);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.client.values.Tag;
+import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The mapping of a type that has no parts. */
+record ScalarCodec(
+        Function<Object, byte[]> encoder,
+        Function<Slice, ?> decoder,
+        @Override @Nullable Object whenNull) implements Codec {
+    private static final Map<Class<?>, ScalarCodec> BY_TYPE = table();
+
+    /** Returns the codec for the type, or null if it is no scalar. */
+    static @Nullable Codec of(Class<?> type) {
+        return BY_TYPE.get(type);
+    }
+
+    @Override
+    public byte[] encode(Object value) {
+        return encoder.apply(value);
+    }
+
+    @Override
+    public Object decode(Slice value) {
+        try {
+            return decoder.apply(value);
+        } catch (DateTimeException | ArithmeticException e) {
+            throw new MalformedException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Map<Class<?>, ScalarCodec> table() {
+        Table table = new Table(new HashMap<>());
+        table.add(Boolean.class, Values::ofBoolean, Values::toBoolean).primitive(boolean.class, Boolean.class, false);
+        table.whole(Long.class, Long.MIN_VALUE, Long.MAX_VALUE, number -> number)
+                .primitive(long.class, Long.class, 0L);
+        table.whole(Integer.class, Integer.MIN_VALUE, Integer.MAX_VALUE, Long::intValue)
+                .primitive(int.class, Integer.class, 0);
+        table.whole(Short.class, Short.MIN_VALUE, Short.MAX_VALUE, Long::shortValue)
+                .primitive(short.class, Short.class, (short) 0);
+        table.whole(Byte.class, Byte.MIN_VALUE, Byte.MAX_VALUE, Long::byteValue)
+                .primitive(byte.class, Byte.class, (byte) 0);
+        table.add(Double.class, Values::ofDouble, Values::toDouble).primitive(double.class, Double.class, 0d);
+        table.add(Float.class, number -> Values.ofDouble(number.doubleValue()), value -> (float) Values.toDouble(value))
+                .primitive(float.class, Float.class, 0f);
+        table.text(Character.class, ScalarCodec::onlyCharacter).primitive(char.class, Character.class, '\0');
+        table.add(String.class, Values::ofString, Values::toString)
+                .add(byte[].class, Tag.BYTES::with, Values::toBytes)
+                .add(UUID.class, Values::ofUuid, Values::toUuid)
+                .add(Instant.class, Values::ofInstant, Values::toInstant)
+                .add(Duration.class, Values::ofDuration, Values::toDuration)
+                .add(BigDecimal.class, Values::ofDecimal, Values::toDecimal)
+                .add(
+                        BigInteger.class,
+                        number -> Values.ofDecimal(new BigDecimal(number)),
+                        value -> Values.toDecimal(value).toBigIntegerExact());
+        table.text(LocalDate.class, LocalDate::parse)
+                .text(LocalTime.class, LocalTime::parse)
+                .text(LocalDateTime.class, LocalDateTime::parse)
+                .text(OffsetTime.class, OffsetTime::parse)
+                .text(OffsetDateTime.class, OffsetDateTime::parse)
+                .text(ZonedDateTime.class, ZonedDateTime::parse)
+                .text(Year.class, Year::parse)
+                .text(YearMonth.class, YearMonth::parse)
+                .text(MonthDay.class, MonthDay::parse)
+                .text(Period.class, Period::parse)
+                .text(ZoneId.class, ZoneId::of)
+                .text(ZoneOffset.class, ZoneOffset::of);
+        return table.codecs();
+    }
+
+    private static Character onlyCharacter(String text) {
+        ByteReader.require(text.length() == 1, "a string is not one character");
+        return text.charAt(0);
+    }
+
+    private record Table(Map<Class<?>, ScalarCodec> codecs) {
+        <T> Table add(Class<T> type, Function<T, byte[]> encoder, Function<Slice, T> decoder) {
+            codecs.put(type, new ScalarCodec(value -> encoder.apply(type.cast(value)), decoder, null));
+            return this;
+        }
+
+        <T> Table text(Class<T> type, Function<String, T> parser) {
+            return add(type, value -> Values.ofString(value.toString()), value -> parser.apply(Values.toString(value)));
+        }
+
+        /** Takes any narrower whole number too, so that an update may give a {@code long} field the literal 1. */
+        <T> Table whole(Class<T> type, long min, long max, Function<Long, T> narrow) {
+            Function<Object, byte[]> encoder = value -> {
+                boolean whole = value instanceof Long
+                        || value instanceof Integer
+                        || value instanceof Short
+                        || value instanceof Byte;
+                long number = whole ? ((Number) value).longValue() : 0;
+                if (!whole || number < min || number > max) {
+                    throw new ClassCastException(value + " is no " + type.getSimpleName());
+                }
+                return Values.ofLong(number);
+            };
+            Function<Slice, T> decoder = value -> {
+                long number = Values.toLong(value);
+                if (number < min || number > max) {
+                    throw new MalformedException(number + " is no " + type.getSimpleName());
+                }
+                return narrow.apply(number);
+            };
+            codecs.put(type, new ScalarCodec(encoder, decoder, null));
+            return this;
+        }
+
+        <T> void primitive(Class<T> type, Class<T> box, T zero) {
+            ScalarCodec boxed = Objects.requireNonNull(codecs.get(box));
+            codecs.put(type, new ScalarCodec(boxed.encoder(), boxed.decoder(), zero));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.MappingException;
+import dev.hawser.ReadContext;
+import dev.hawser.Ref;
+import dev.hawser.Transaction;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/** The one kind of {@link Ref}. The type only says how to read the target, and plays no part in equality. */
+public record StoredRef<T>(@Override String share, Key storedKey, Class<T> type) implements Ref<T> {
+    @Override
+    public String map() {
+        return collection().name();
+    }
+
+    @Override
+    public Object key() {
+        return collection().entryOf(storedKey);
+    }
+
+    @Override
+    public @Nullable T get(ReadContext context) {
+        return ObjectMapper.of(type).get(Raw.reader(context, share), storedKey);
+    }
+
+    @Override
+    public T require(ReadContext context) {
+        T value = get(context);
+        if (value == null) {
+            throw new NoSuchElementException("There is no " + this + ".");
+        }
+        return value;
+    }
+
+    @Override
+    public void set(Transaction tx, T value) {
+        ObjectMapper.of(type).put(Raw.writer(tx, share), storedKey, value);
+    }
+
+    @Override
+    public void delete(Transaction tx) {
+        Raw.writer(tx, share).write(new Change.Delete(storedKey));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof StoredRef<?> that && share.equals(that.share) && storedKey.equals(that.storedKey);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * share.hashCode() + storedKey.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return share + ":" + CollectionKey.describe(storedKey);
+    }
+
+    private CollectionKey collection() {
+        CollectionKey collection = CollectionKey.owning(storedKey);
+        if (collection == null) {
+            throw new MappingException("The stored reference " + this + " names no map.");
+        }
+        return collection;
+    }
+}

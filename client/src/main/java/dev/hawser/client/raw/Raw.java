@@ -1,0 +1,39 @@
+package dev.hawser.client.raw;
+
+import dev.hawser.ChangeSet;
+import dev.hawser.ReadContext;
+import dev.hawser.Transaction;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Gets from the types that applications hold to what they are on the inside. */
+public final class Raw {
+    private Raw() {}
+
+    public static ShareReader reader(ReadContext context, String share) {
+        if (context instanceof RawTransaction tx) {
+            return tx.writer(share);
+        }
+        return inside(context, RawSnapshot.class).reader(share);
+    }
+
+    public static ShareWriter writer(Transaction tx, String share) {
+        return inside(tx, RawTransaction.class).writer(share);
+    }
+
+    /** Returns the changed keys that lie in a range of a share, in order and each once. */
+    public static Set<Key> changedKeys(ChangeSet changes, String share, KeyRange range) {
+        Set<Key> keys = new TreeSet<>();
+        inside(changes, RawChanges.class).forEachKey(share, range, keys::add);
+        return keys;
+    }
+
+    private static <T> T inside(Object outside, Class<T> type) {
+        if (!type.isInstance(outside)) {
+            throw new IllegalArgumentException("Pass what the library gave you, not " + outside + ".");
+        }
+        return type.cast(outside);
+    }
+}

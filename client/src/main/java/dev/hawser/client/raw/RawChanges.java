@@ -1,0 +1,12 @@
+package dev.hawser.client.raw;
+
+import dev.hawser.ChangeSet;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import java.util.function.Consumer;
+
+/** What every {@link ChangeSet} is on the inside. */
+public interface RawChanges extends ChangeSet {
+    /** Visits the changed keys that lie in a range of a share, in any order and perhaps more than once. */
+    void forEachKey(String share, KeyRange range, Consumer<Key> visitor);
+}

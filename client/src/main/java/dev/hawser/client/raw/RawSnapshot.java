@@ -1,0 +1,13 @@
+package dev.hawser.client.raw;
+
+import dev.hawser.Snapshot;
+
+/** What every {@link Snapshot} is on the inside. */
+public interface RawSnapshot extends Snapshot {
+    /**
+     * Returns the named share as of this snapshot.
+     *
+     * @throws dev.hawser.ShareNotOpenException if the snapshot does not hold it
+     */
+    ShareReader reader(String share);
+}

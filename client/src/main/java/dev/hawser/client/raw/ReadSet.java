@@ -1,0 +1,83 @@
+package dev.hawser.client.raw;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.keys.Tree;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The keys and ranges that have been read in one share. Ranges that touch are joined. */
+final class ReadSet {
+    private final Set<Key> keys = new LinkedHashSet<>();
+    private final NavigableMap<Key, KeyRange> rangesByStart = new TreeMap<>();
+
+    void add(Span span) {
+        if (span instanceof KeyRange range) {
+            addRange(range);
+        } else if (!inRange(span.from())) {
+            keys.add(span.from());
+        }
+    }
+
+    boolean contains(Key key) {
+        return keys.contains(key) || inRange(key);
+    }
+
+    List<Span> spans() {
+        List<Span> spans = new ArrayList<>(keys);
+        spans.addAll(rangesByStart.values());
+        return spans;
+    }
+
+    /** Returns a key that has been read and differs between the two, or null if there is none. */
+    @Nullable
+    Key firstChanged(Tree<byte[]> before, Tree<byte[]> after) {
+        Predicate<Key> same = key -> Arrays.equals(before.get(key), after.get(key));
+        for (Key key : keys) {
+            if (!same.test(key)) {
+                return key;
+            }
+        }
+        List<Key> changed = new ArrayList<>(1);
+        for (KeyRange range : rangesByStart.values()) {
+            before.diff(after, range, key -> {
+                if (!same.test(key)) {
+                    changed.add(key);
+                }
+                return changed.isEmpty();
+            });
+            if (!changed.isEmpty()) {
+                return changed.get(0);
+            }
+        }
+        return null;
+    }
+
+    private boolean inRange(Key key) {
+        Map.Entry<Key, KeyRange> below = rangesByStart.floorEntry(key);
+        return below != null && below.getValue().contains(key);
+    }
+
+    private void addRange(KeyRange range) {
+        Key from = range.from();
+        Key to = range.to();
+        for (var other = rangesByStart.floorEntry(to);
+                other != null && other.getValue().to().compareTo(from) >= 0;
+                other = rangesByStart.floorEntry(to)) {
+            KeyRange touching = other.getValue();
+            rangesByStart.remove(touching.from());
+            from = touching.from().compareTo(from) < 0 ? touching.from() : from;
+            to = touching.to().compareTo(to) > 0 ? touching.to() : to;
+        }
+        rangesByStart.put(from, new KeyRange(from, to));
+    }
+}

@@ -1,0 +1,147 @@
+package dev.hawser.client.raw;
+
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.keys.Tree;
+import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.Write;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one run of a transaction reads, guards and writes in one share. Reads see its own writes. For one thread. */
+public final class ShareWriter implements ShareReader {
+    private final ShareCopy base;
+    private final Consumer<Key> onDoubt;
+    private final ReadSet reads = new ReadSet();
+    private final List<Guard> guards = new ArrayList<>(0);
+    private final List<Write> writes = new ArrayList<>();
+    private final Map<Key, List<Write>> writesByKey = new HashMap<>();
+
+    /** Indexes into {@link #writes}: appends that the transaction took out again, and the deletes that did it. */
+    private final BitSet cancelled = new BitSet(0);
+
+    /** Whether some write is to a queue or list, and so changes keys that it does not name. */
+    private boolean writesUnnamedKeys;
+
+    private @Nullable Preview preview;
+
+    /** Starts on a copy. A read of a key that is in doubt is recorded and then passed to the handler, which must throw. */
+    public ShareWriter(ShareCopy base, Consumer<Key> onDoubt) {
+        this.base = base;
+        this.onDoubt = onDoubt;
+    }
+
+    @Override
+    public byte @Nullable [] get(Key key) {
+        dependOn(key);
+        return peek(key);
+    }
+
+    @Override
+    public void scan(KeyRange range, BiPredicate<Key, byte[]> visitor) {
+        Scans.visit(tree(), range, visitor, this::dependOn);
+    }
+
+    @Override
+    public void dependOn(Span span) {
+        reads.add(span);
+        Key doubtful = base.firstInDoubt(span);
+        if (doubtful != null) {
+            onDoubt.accept(doubtful);
+        }
+    }
+
+    @Override
+    public Tree<byte[]> tree() {
+        return writes.isEmpty() ? base.tree() : previewed().freeze();
+    }
+
+    /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
+    public byte @Nullable [] peek(Key key) {
+        return writesUnnamedKeys || writesByKey.containsKey(key)
+                ? previewed().get(key)
+                : base.tree().get(key);
+    }
+
+    public boolean hasRead(Key key) {
+        return reads.contains(key);
+    }
+
+    /** Returns the writes so far that name the key. */
+    public List<Write> writesTo(Key key) {
+        return writesByKey.getOrDefault(key, List.of());
+    }
+
+    /** Adds a guard, which the leader checks against the state before all of this transaction's writes. */
+    public void guard(Guard guard) {
+        guards.add(guard);
+    }
+
+    public void write(Write write) {
+        // An append has no key until it commits, so a delete of the key that it is previewed under would miss it.
+        Integer append = write instanceof Change.Delete && preview != null ? preview.appendAt(write.key()) : null;
+        if (append != null) {
+            cancelled.set(append);
+            cancelled.set(writes.size());
+        }
+        writes.add(write);
+        writesByKey.computeIfAbsent(write.key(), key -> new ArrayList<>(1)).add(write);
+        writesUnnamedKeys |= !(write instanceof Change || write instanceof Write.PatchIfPresent);
+    }
+
+    /** Returns the copy that this started on. */
+    public ShareCopy base() {
+        return base;
+    }
+
+    /** Returns a key that has been read and has another value in a later copy, or null if there is none. */
+    public @Nullable Key firstChangedRead(ShareCopy later) {
+        return later.tree() == base.tree() ? null : reads.firstChanged(base.tree(), later.tree());
+    }
+
+    /** Returns a key that has been read and is in doubt in the copy, or null if there is none. */
+    public @Nullable Key firstDoubtfulRead(ShareCopy copy) {
+        for (Span span : reads.spans()) {
+            Key doubtful = copy.firstInDoubt(span);
+            if (doubtful != null) {
+                return doubtful;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a failed guard on the key means that a counter would leave its bounds. */
+    public boolean bounds(Key key) {
+        return guards.stream()
+                .anyMatch(guard -> guard instanceof Guard.Between && guard.key().equals(key));
+    }
+
+    /** Returns this share's part of the attempt, given the share's number. Nothing may be added afterwards. */
+    public Part toPart(int share) {
+        List<Write> kept = writes;
+        if (!cancelled.isEmpty()) {
+            kept = new ArrayList<>();
+            for (int i = cancelled.nextClearBit(0); i < writes.size(); i = cancelled.nextClearBit(i + 1)) {
+                kept.add(writes.get(i));
+            }
+        }
+        return new Part(share, reads.spans(), guards, kept);
+    }
+
+    private TreeEditor<byte[]> previewed() {
+        if (preview == null) {
+            preview = new Preview(base.tree());
+        }
+        return preview.after(writes);
+    }
+}

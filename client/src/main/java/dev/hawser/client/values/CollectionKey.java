@@ -1,0 +1,124 @@
+package dev.hawser.client.values;
+
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of every key of one collection: its name, then its kind. No table of collections is kept, so two processes
+ * agree on keys without having met, and any key explains itself.
+ */
+public final class CollectionKey {
+    /** Follows a list's prefix in the keys of its elements' values. The order has letters of its own. */
+    public static final byte LIST_VALUES = 'v';
+
+    private static final int MAX_NAME_LENGTH = 100;
+
+    private final String name;
+    private final CollectionKind kind;
+    private final Key prefix;
+
+    private CollectionKey(String name, CollectionKind kind, Key prefix) {
+        this.name = name;
+        this.kind = kind;
+        this.prefix = prefix;
+    }
+
+    /**
+     * Names a collection.
+     *
+     * @throws IllegalArgumentException if no collection can have that name
+     */
+    public static CollectionKey of(String name, CollectionKind kind) {
+        if (name.isEmpty() || name.length() > MAX_NAME_LENGTH || name.chars().anyMatch(c -> c < ' ' || c == '/')) {
+            throw new IllegalArgumentException("'" + name + "' cannot name a collection. Use 1 to " + MAX_NAME_LENGTH
+                    + " characters, with no slash or control character.");
+        }
+        return new CollectionKey(
+                name, kind, Key.wrap(KeyType.STRING.encode(name)).plus(new byte[] {(byte) kind.code()}));
+    }
+
+    /** Returns the collection that a key belongs to, or null if the key was not made by these rules. */
+    public static @Nullable CollectionKey owning(Key key) {
+        byte[] bytes = key.bytes();
+        int end = 0;
+        while (end < bytes.length && (bytes[end] & 0xFF) >= ' ') {
+            end++;
+        }
+        CollectionKind kind = end > 0 && end < bytes.length ? CollectionKind.withCode(bytes[end]) : null;
+        return kind == null || key.isReserved()
+                ? null
+                : new CollectionKey(
+                        Values.text(new Slice(bytes, 0, end)), kind, Key.wrap(Arrays.copyOf(bytes, end + 1)));
+    }
+
+    /** Returns any key as a person would name it, such as {@code slots/A-12-3}. */
+    public static String describe(Key key) {
+        CollectionKey collection = owning(key);
+        if (collection == null) {
+            return key.toString();
+        }
+        String text = collection.textOf(key);
+        return text.isEmpty() ? collection.name : collection.name + "/" + text;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public CollectionKind kind() {
+        return kind;
+    }
+
+    public Key prefix() {
+        return prefix;
+    }
+
+    /** Returns every key of the collection. */
+    public KeyRange range() {
+        return KeyRange.withPrefix(prefix);
+    }
+
+    /** Returns the key under which an entry of a map, an element of a set, or the value of a list's element is stored. */
+    public Key keyOf(Object key) {
+        Key stored = entryPrefix().plus(kind.keyType().encode(key));
+        if (stored.length() > Key.MAX_BYTES) {
+            throw new IllegalArgumentException("A key in '" + name + "' takes " + stored.length()
+                    + " bytes with the collection's name, and the limit is " + Key.MAX_BYTES + ". Use a shorter key.");
+        }
+        return stored;
+    }
+
+    /** Returns the keys that {@link #keyOf} can give. */
+    public KeyRange entries() {
+        return KeyRange.withPrefix(entryPrefix());
+    }
+
+    /** Undoes {@link #keyOf}. */
+    public Object entryOf(Key stored) {
+        return kind.keyType().decode(rest(stored, entryPrefix().length()));
+    }
+
+    /** Returns what follows the collection in a key, as text. It is empty for a counter and for the order of a list. */
+    public String textOf(Key key) {
+        Slice rest = rest(key, prefix.length());
+        if (rest.length() == 0 || !entries().contains(key)) {
+            return "";
+        }
+        boolean cutShort = kind.keyType() == KeyType.UUID && rest.length() < 2 * Long.BYTES;
+        return kind == CollectionKind.QUEUE || cutShort
+                ? HexFormat.of().formatHex(Values.copy(rest))
+                : entryOf(key).toString();
+    }
+
+    private Key entryPrefix() {
+        return kind == CollectionKind.LIST ? prefix.plus(new byte[] {LIST_VALUES}) : prefix;
+    }
+
+    private static Slice rest(Key key, int start) {
+        return new Slice(key.bytes(), start, key.length() - start);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.hawser.client.values;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a collection is. The code ends its name in every key, so it is below the first printable character. */
+public enum CollectionKind {
+    STRING_MAP(KeyType.STRING),
+    INTEGER_MAP(KeyType.INTEGER),
+    UUID_MAP(KeyType.UUID),
+    STRING_SET(KeyType.STRING),
+    INTEGER_SET(KeyType.INTEGER),
+    UUID_SET(KeyType.UUID),
+    COUNTER(KeyType.STRING),
+    QUEUE(KeyType.STRING),
+    LIST(KeyType.STRING);
+
+    private static final CollectionKind[] ALL = values();
+
+    private final KeyType keyType;
+
+    CollectionKind(KeyType keyType) {
+        this.keyType = keyType;
+    }
+
+    public static CollectionKind mapOf(KeyType keyType) {
+        return ALL[STRING_MAP.ordinal() + keyType.ordinal()];
+    }
+
+    public static CollectionKind setOf(KeyType keyType) {
+        return ALL[STRING_SET.ordinal() + keyType.ordinal()];
+    }
+
+    static @Nullable CollectionKind withCode(int code) {
+        return code >= 1 && code <= ALL.length ? ALL[code - 1] : null;
+    }
+
+    int code() {
+        return ordinal() + 1;
+    }
+
+    public KeyType keyType() {
+        return keyType;
+    }
+
+    public boolean isMap() {
+        return this == mapOf(keyType);
+    }
+
+    public boolean isSet() {
+        return this == setOf(keyType);
+    }
+}
