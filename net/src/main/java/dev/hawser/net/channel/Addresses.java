@@ -1,5 +1,7 @@
 package dev.hawser.net.channel;
 
+
+
 import java.net.InetSocketAddress;
 
 /** Reads and writes addresses of the form {@code host:port}, with an IPv6 host in brackets. */
@@ -16,6 +18,12 @@ public final class Addresses {
                     "'" + address + "' is not an address: write host:port, such as port-1:7400");
         }
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
+    }
+
+    /** Parses an address and looks its host up, which blocks. */
+    public static InetSocketAddress resolve(String address) {
+        InetSocketAddress parsed = parse(address);
+        return new InetSocketAddress(parsed.getHostString(), parsed.getPort());
     }
 
     public static String format(InetSocketAddress address) {

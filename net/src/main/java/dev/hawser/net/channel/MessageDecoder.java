@@ -1,5 +1,7 @@
 package dev.hawser.net.channel;
 
+
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -36,11 +38,6 @@ public final class MessageDecoder extends ChannelInboundHandlerAdapter {
         this.framing = framing;
         this.nextMaxBytes = firstMaxBytes;
         this.maxBytes = maxBytes;
-    }
-
-    /** Tells whether some of a message has arrived, but not all. */
-    public boolean isMidMessage() {
-        return headerFilled > 0;
     }
 
     @Override

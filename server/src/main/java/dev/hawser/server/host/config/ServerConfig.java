@@ -34,7 +34,7 @@ public record ServerConfig(
         @Nullable SecurityConfig security) {
     public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
 
-    private static final int MAX_ID = 32_767;
+    public static final int MAX_ID = 32_767;
     private static final int MAX_THREADS = 64;
     private static final String OPEN_NETWORK = "security.allow-unsecured-network";
 

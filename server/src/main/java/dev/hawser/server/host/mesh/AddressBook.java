@@ -1,0 +1,65 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.kernel.runtime.Micros;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Where the other servers are, and which of them cannot be reached. Any thread may call it. */
+final class AddressBook {
+    private static final Logger LOG = LoggerFactory.getLogger(AddressBook.class);
+
+    /** Servers start and restart at different moments, which is not worth a warning. */
+    private static final long QUIET_MICROS = Micros.ofSeconds(5);
+
+    private record Trouble(long sinceMicros, @Nullable String logged) {}
+
+    private final Map<Integer, String> routes;
+    private final Map<Integer, String> addresses;
+    private final Map<Integer, String> listed = new ConcurrentHashMap<>();
+    private final Map<Integer, Trouble> troubles = new HashMap<>();
+
+    AddressBook(Map<Integer, String> seeds, Map<Integer, String> routes) {
+        this.routes = routes;
+        this.addresses = new ConcurrentHashMap<>(seeds);
+    }
+
+    @Nullable
+    String addressOf(int server) {
+        return routes.getOrDefault(server, addresses.get(server));
+    }
+
+    /** Notes what a server says of itself, which is fresher than any list. */
+    void heardFrom(int server, String address) {
+        addresses.put(server, address);
+    }
+
+    /** Notes what the directory says. Saying it again does not undo what the server has said since. */
+    void listed(int server, String address) {
+        if (!address.equals(listed.put(server, address))) {
+            addresses.put(server, address);
+        }
+    }
+
+    synchronized void reached(int server) {
+        Trouble trouble = troubles.remove(server);
+        if (trouble != null && trouble.logged() != null) {
+            LOG.info("Server {} can be reached again", server);
+        }
+    }
+
+    /** Logs a refusal at once, as it needs an operator, and any other failure once it has lasted. */
+    synchronized void failedToReach(int server, String reason, boolean refused, long nowMicros) {
+        Trouble trouble = troubles.computeIfAbsent(server, unused -> new Trouble(nowMicros, null));
+        boolean worthLogging = refused
+                ? !reason.equals(trouble.logged())
+                : trouble.logged() == null && nowMicros - trouble.sinceMicros() > QUIET_MICROS;
+        if (worthLogging) {
+            LOG.warn("Cannot reach server {} at {}: {}", server, addressOf(server), reason);
+            troubles.put(server, new Trouble(trouble.sinceMicros(), reason));
+        }
+    }
+}

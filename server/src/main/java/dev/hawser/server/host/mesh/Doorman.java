@@ -1,0 +1,67 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.net.channel.Failures;
+import dev.hawser.net.channel.Framing;
+import dev.hawser.net.channel.Tagged;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the greeting on an accepted connection, and moves the connection to the loop that it asks for. */
+final class Doorman extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Doorman.class);
+
+    private final NettyMesh mesh;
+    private final Runnable onAdmitted;
+    private boolean greeted;
+
+    Doorman(NettyMesh mesh, Runnable onAdmitted) {
+        this.mesh = mesh;
+        this.onAdmitted = onAdmitted;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object read) {
+        if (greeted) {
+            throw new MalformedException("a message came before the greeting was answered");
+        }
+        greeted = true;
+        Channel channel = context.channel();
+        Greeting heard = Greeting.decode((Tagged) read);
+        Greeting answer = mesh.greeting(
+                heard.from(), Math.floorMod(heard.loop(), mesh.loops().size()));
+        String objection = mesh.objection(channel, heard, answer.clusterId());
+        if (objection != null) {
+            // The other server logs it; a stranger must not be able to fill this one's log.
+            LOG.debug("Refused {}: {}", channel.remoteAddress(), objection);
+            Framing.LENGTH_AND_TAG.refuse(channel, objection);
+            return;
+        }
+        onAdmitted.run();
+        mesh.addressBook().heardFrom(heard.from(), heard.address());
+        move(channel, new Inbound(mesh, heard, answer), mesh.loops().get(answer.loop()));
+    }
+
+    /** The sender waits for the answer, so no bytes are on their way while the channel is between loops. */
+    private void move(Channel channel, Inbound inbound, NettyLoop to) {
+        channel.deregister()
+                .addListener(left -> to.eventLoop().register(channel).addListener(arrived -> {
+                    if (arrived.isSuccess() && channel.isActive()) {
+                        channel.pipeline().remove(this);
+                        inbound.takeOver(channel);
+                    } else {
+                        channel.close();
+                    }
+                }));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        LOG.debug("Dropped {}: {}", context.channel().remoteAddress(), Failures.describe(failure));
+        context.close();
+    }
+}

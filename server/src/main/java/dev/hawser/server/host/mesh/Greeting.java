@@ -1,0 +1,79 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.net.channel.Addresses;
+import dev.hawser.net.channel.Tagged;
+import dev.hawser.server.host.config.ServerConfig;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What two servers tell each other before anything else. The version comes first, so that all else may change with it.
+ *
+ * @param clusterId zero while the speaker does not know its cluster
+ * @param loop the index of the receiver's loop that the connection is for
+ * @param address where the speaker listens
+ */
+record Greeting(int version, long clusterId, int from, int to, int loop, String address) {
+    /** Covers the framing and every message between servers. */
+    static final int VERSION = 1;
+
+    static final int MAX_BYTES = 1024;
+
+    byte[] encode() {
+        var out = ByteBuffer.allocate(MAX_BYTES)
+                .putInt(version)
+                .putLong(clusterId)
+                .putInt(from)
+                .putInt(to)
+                .putInt(loop)
+                .put(address.getBytes(StandardCharsets.UTF_8));
+        return Arrays.copyOf(out.array(), out.position());
+    }
+
+    static Greeting decode(Tagged first) {
+        if (first.tag() != Tags.GREETING) {
+            throw new MalformedException("expected a greeting");
+        }
+        try {
+            var in = ByteBuffer.wrap(first.message());
+            int version = in.getInt();
+            if (version != VERSION) {
+                return new Greeting(version, 0, 0, 0, 0, "");
+            }
+            var greeting = new Greeting(
+                    version,
+                    in.getLong(),
+                    in.getInt(),
+                    in.getInt(),
+                    in.getInt(),
+                    StandardCharsets.UTF_8.decode(in).toString());
+            Addresses.parse(greeting.address);
+            return greeting;
+        } catch (BufferUnderflowException | IllegalArgumentException wrong) {
+            throw new MalformedException("a greeting is malformed");
+        }
+    }
+
+    /** Returns why the server that hears this greeting must not talk to its speaker, or null. */
+    @Nullable
+    String objection(int self, long ownClusterId) {
+        if (version != VERSION) {
+            return "server %d speaks protocol version %d, not %d: run releases that can work together"
+                    .formatted(self, VERSION, version);
+        }
+        if (clusterId != 0 && ownClusterId != 0 && clusterId != ownClusterId) {
+            return "server %d is in cluster %016x and server %d in cluster %016x: check their seeds and data folders"
+                    .formatted(self, ownClusterId, from, clusterId);
+        }
+        if (to != self) {
+            return "this address is server %d's, not server %d's: check the seeds and routes".formatted(self, to);
+        }
+        return from == self || from < 1 || from > ServerConfig.MAX_ID
+                ? "a server may not have the id " + from + ": each needs its own"
+                : null;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.net.channel.Failures;
+import dev.hawser.net.channel.Tagged;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving end of a connection, on the loop that the sender asked for. */
+final class Inbound extends ChannelInboundHandlerAdapter {
+    /** Ends connections whose sender gave up during a partition, which this end is never told. */
+    static final int IDLE_SECONDS = 120;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
+    private static final long ANSWER_MICROS = Micros.ofMillis(100);
+    private static final Tagged ALIVE = new Tagged(Tags.ALIVE, new byte[0]);
+
+    private final NettyMesh mesh;
+    private final Greeting heard;
+    private final Greeting answer;
+    private final NettyLoop loop;
+    private final Set<Integer> redirectedLately = new HashSet<>();
+    private Consumer<MalformedException> onMalformed = unused -> {};
+    private boolean answerDue;
+
+    Inbound(NettyMesh mesh, Greeting heard, Greeting answer) {
+        this.mesh = mesh;
+        this.heard = heard;
+        this.answer = answer;
+        this.loop = mesh.loops().get(answer.loop());
+    }
+
+    void takeOver(Channel channel) {
+        onMalformed = malformed -> {
+            LOG.warn("Dropped a connection from server {}: {}", heard.from(), malformed.getMessage());
+            channel.close();
+        };
+        channel.pipeline().addFirst(new ReadTimeoutHandler(IDLE_SECONDS)).addLast(this);
+        reply(channel, new Tagged(Tags.GREETING, answer.encode()));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object read) {
+        if (!context.channel().isOpen() || !mesh.stillAgrees(answer.clusterId(), heard.clusterId())) {
+            context.close();
+            return;
+        }
+        Tagged tagged = (Tagged) read;
+        Inbox inbox = mesh.inbox(tagged.tag());
+        if (inbox == null) {
+            return;
+        }
+        if (inbox.loopIndex() != answer.loop()) {
+            passOn(context.channel(), inbox, tagged);
+            return;
+        }
+        try {
+            inbox.deliver(heard.from(), tagged.message(), onMalformed);
+        } catch (Throwable bug) {
+            loop.fail(bug);
+        }
+    }
+
+    private void passOn(Channel channel, Inbox inbox, Tagged tagged) {
+        mesh.counters().misrouted().increment();
+        if (!inbox.post(heard.from(), tagged.message(), onMalformed)) {
+            mesh.counters().dropped().increment();
+        }
+        if (inbox.loopIndex() >= 0 && redirectedLately.add(tagged.tag())) {
+            var directions =
+                    ByteBuffer.allocate(2 * Integer.BYTES).putInt(tagged.tag()).putInt(inbox.loopIndex());
+            reply(channel, new Tagged(Tags.REDIRECT, directions.array()));
+        }
+    }
+
+    /** Answers bytes, not messages, so that a large message on a slow network is not taken for silence. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!answerDue) {
+            answerDue = true;
+            loop.schedule(ANSWER_MICROS, () -> {
+                answerDue = false;
+                redirectedLately.clear();
+                reply(context.channel(), ALIVE);
+            });
+        }
+    }
+
+    private static void reply(Channel channel, Tagged message) {
+        if (channel.isWritable()) {
+            channel.writeAndFlush(message.toBuffer());
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        LOG.debug("Lost a connection from server {}: {}", heard.from(), Failures.describe(failure));
+        context.close();
+    }
+}

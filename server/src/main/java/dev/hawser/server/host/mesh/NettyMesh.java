@@ -1,0 +1,166 @@
+package dev.hawser.server.host.mesh;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.net.channel.Framing;
+import dev.hawser.net.channel.MessageDecoder;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.host.security.ServerTls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A server's end of the mesh. The package's description explains the design. */
+public final class NettyMesh implements Mesh {
+    /** The bound on each queue: the largest message, and room for others behind it. */
+    static final long MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES + (32L << 20);
+
+    private final int self;
+    private final String ownAddress;
+    private final List<NettyLoop> loops;
+    private final @Nullable ServerTls tls;
+    private final AddressBook addressBook;
+    private final MeshCounters counters = new MeshCounters();
+    private final Map<Loop, Sender> senders = new HashMap<>();
+    private final Map<Integer, Inbox> inboxes = new ConcurrentHashMap<>();
+    private final AtomicLong bytesFromOtherThreads = new AtomicLong();
+    private volatile long clusterId;
+
+    /** Makes a mesh whose sockets are served by the loops, which never block. */
+    public NettyMesh(ServerConfig config, List<NettyLoop> loops, @Nullable ServerTls tls) {
+        this.self = config.id();
+        this.ownAddress = config.advertise();
+        this.loops = List.copyOf(loops);
+        this.tls = tls;
+        this.addressBook = new AddressBook(config.seeds(), config.routes());
+        loops.forEach(loop -> senders.put(loop, new Sender(this, loop)));
+    }
+
+    @Override
+    public int self() {
+        return self;
+    }
+
+    @Override
+    public void send(Mailbox to, byte[] message) {
+        invariant(message.length <= MAX_MESSAGE_BYTES, "%s bytes exceed %s", message.length, MAX_MESSAGE_BYTES);
+        int tag = Tags.of(to.kind(), to.number());
+        if (to.server() == self) {
+            Inbox inbox = inboxes.get(tag);
+            if (inbox != null && !inbox.post(self, message, NettyMesh::onOwnMessageMalformed)) {
+                counters.dropped().increment();
+            }
+            return;
+        }
+        Sender sender = senders.get(NettyLoop.current());
+        if (sender != null) {
+            sender.send(to.server(), tag, message);
+        } else {
+            sendFromFirstLoop(to, message);
+        }
+    }
+
+    private static void onOwnMessageMalformed(MalformedException malformed) {
+        throw new AssertionError("a server cannot read its own message", malformed);
+    }
+
+    /** Serves a thread that has no sockets of its own, such as one that waits for the disk. */
+    private void sendFromFirstLoop(Mailbox to, byte[] message) {
+        if (bytesFromOtherThreads.addAndGet(message.length) > MAX_QUEUED_BYTES) {
+            bytesFromOtherThreads.addAndGet(-message.length);
+            counters.dropped().increment();
+            return;
+        }
+        loops.get(0).execute(() -> {
+            bytesFromOtherThreads.addAndGet(-message.length);
+            send(to, message);
+        });
+    }
+
+    @Override
+    public void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver) {
+        close(kind, number);
+        int loopIndex = loop instanceof NettyLoop own ? loops.indexOf(own) : -1;
+        inboxes.put(Tags.of(kind, number), new Inbox(loop, loopIndex, receiver));
+    }
+
+    @Override
+    public void close(Mailbox.Kind kind, int number) {
+        Inbox inbox = inboxes.remove(Tags.of(kind, number));
+        if (inbox != null) {
+            inbox.close();
+        }
+    }
+
+    /** From now on talks to no server of another cluster. Connections that were made in ignorance are made again. */
+    public void joinCluster(long clusterId) {
+        this.clusterId = clusterId;
+    }
+
+    /** Notes a server's address from the directory. */
+    public void locate(int server, String address) {
+        addressBook.listed(server, address);
+    }
+
+    /** Takes over an accepted channel whose preamble was a server's, and runs the task once it has proved to be one. */
+    public void accept(ChannelPipeline pipeline, Runnable onAdmitted) {
+        pipeline.addLast(
+                new MessageDecoder(Framing.LENGTH_AND_TAG, Greeting.MAX_BYTES, MAX_MESSAGE_BYTES),
+                new Doorman(this, onAdmitted));
+    }
+
+    public MeshCounters counters() {
+        return counters;
+    }
+
+    long clusterId() {
+        return clusterId;
+    }
+
+    /** Tells whether what two servers said in their greetings still shows them to be of one cluster. */
+    boolean stillAgrees(long ownClusterIdThen, long peerClusterId) {
+        long now = clusterId;
+        return now == ownClusterIdThen || now == peerClusterId;
+    }
+
+    Greeting greeting(int to, int loopIndex) {
+        return new Greeting(Greeting.VERSION, clusterId, self, to, loopIndex, ownAddress);
+    }
+
+    /** Returns why this server must not talk to the other end of the channel, or null. */
+    @Nullable
+    String objection(Channel channel, Greeting heard, long ownClusterId) {
+        if (tls != null && !ServerTls.isFromServer(channel)) {
+            return "a server needs a certificate from the servers' authority that names " + ServerTls.SERVER_URI;
+        }
+        return heard.objection(self, ownClusterId);
+    }
+
+    @Nullable
+    Inbox inbox(int tag) {
+        return inboxes.get(tag);
+    }
+
+    List<NettyLoop> loops() {
+        return loops;
+    }
+
+    @Nullable
+    ServerTls tls() {
+        return tls;
+    }
+
+    AddressBook addressBook() {
+        return addressBook;
+    }
+}

@@ -1,0 +1,235 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.net.channel.Addresses;
+import dev.hawser.net.channel.Failures;
+import dev.hawser.net.channel.Framing;
+import dev.hawser.net.channel.MessageDecoder;
+import dev.hawser.net.channel.Outbox;
+import dev.hawser.net.channel.Preamble;
+import dev.hawser.net.channel.RefusedException;
+import dev.hawser.net.channel.Sockets;
+import dev.hawser.net.channel.Tagged;
+import dev.hawser.server.host.security.ServerTls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of a connection, made whenever there is something to send.
+ *
+ * <p>After a silent partition TCP waits ever longer between tries, so a connection can stay dead long after the network
+ * is back. The receiver therefore answers any bytes within a tenth of a second, and a second without an answer ends the
+ * connection. Silence is counted in ticks, not by the clock, so that a pause of this process is not blamed on the other.
+ */
+final class Outbound {
+    /** Shorter than the receiver's, so that nothing is sent to a connection that the receiver is closing. */
+    private static final int IDLE_SECONDS = Inbound.IDLE_SECONDS / 2;
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 700;
+    private static final long TICK_MICROS = Micros.ofMillis(100);
+    private static final int SILENT_TICKS = 10;
+    private static final int SILENT_TICKS_IN_TLS_HANDSHAKE = 50;
+    private static final long RETRY_MICROS = Micros.ofMillis(100);
+    private static final long RETRY_AFTER_REFUSAL_MICROS = Micros.ofSeconds(1);
+
+    private final NettyMesh mesh;
+    private final Sender sender;
+    private final NettyLoop loop;
+    private final int server;
+    private final int loopIndex;
+    private final Outbox outbox;
+    private @Nullable Connection connection;
+    private boolean resting;
+
+    Outbound(NettyMesh mesh, Sender sender, NettyLoop loop, int server, int loopIndex) {
+        this.mesh = mesh;
+        this.sender = sender;
+        this.loop = loop;
+        this.server = server;
+        this.loopIndex = loopIndex;
+        this.outbox = new Outbox(loop, Framing.LENGTH_AND_TAG, this::afterFlush);
+    }
+
+    void send(int tag, byte[] message) {
+        if (connection != null && connection.isOutdated()) {
+            connection.retire();
+        }
+        if (outbox.queuedBytes() + message.length > NettyMesh.MAX_QUEUED_BYTES) {
+            mesh.counters().dropped().increment();
+            return;
+        }
+        outbox.add(tag, message);
+        mesh.counters().sent().increment();
+        mesh.counters().sentBytes().add(message.length);
+        connectIfNeeded();
+    }
+
+    private void afterFlush() {
+        if (connection != null) {
+            connection.expectAnswer();
+        }
+    }
+
+    private void connectIfNeeded() {
+        if (connection != null || resting || outbox.queuedBytes() == 0) {
+            return;
+        }
+        String address = mesh.addressBook().addressOf(server);
+        if (address == null) {
+            rest("its address is not known", false);
+        } else {
+            connection = new Connection();
+            connection.open(Addresses.parse(address));
+        }
+    }
+
+    /** Drops what is queued, as it would be stale on arrival, and waits before the next try. */
+    private void rest(String reason, boolean refused) {
+        outbox.clear();
+        mesh.counters().failedConnections().increment();
+        mesh.addressBook().failedToReach(server, reason, refused, loop.nowMicros());
+        resting = true;
+        loop.schedule(refused ? RETRY_AFTER_REFUSAL_MICROS : RETRY_MICROS, () -> {
+            resting = false;
+            connectIfNeeded();
+        });
+    }
+
+    private final class Connection extends ChannelInboundHandlerAdapter {
+        private final Greeting greeting = mesh.greeting(server, loopIndex);
+        private @Nullable Greeting answer;
+        private @Nullable Channel channel;
+        private boolean ended;
+        private boolean ticking;
+        private boolean awaitingAnswer;
+        private int silentTicks;
+
+        void open(InetSocketAddress address) {
+            ChannelFuture connecting =
+                    Sockets.connect(loop.eventLoop(), address, CONNECT_TIMEOUT_MILLIS, this::addHandlers);
+            channel = connecting.channel();
+            connecting.addListener(result -> {
+                if (result.isSuccess()) {
+                    connecting.channel().write(Preamble.PEER.toBuffer());
+                    connecting.channel().writeAndFlush(new Tagged(Tags.GREETING, greeting.encode()).toBuffer());
+                    expectAnswer();
+                } else {
+                    fail(Failures.describe(result.cause()), false);
+                }
+            });
+        }
+
+        private void addHandlers(ChannelPipeline pipeline) {
+            ServerTls tls = mesh.tls();
+            if (tls != null) {
+                pipeline.addLast(tls.newConnectingHandler(pipeline.channel().alloc()));
+            }
+            pipeline.addLast(
+                    new IdleStateHandler(IDLE_SECONDS, 0, 0),
+                    new MessageDecoder(Framing.LENGTH_AND_TAG, Greeting.MAX_BYTES),
+                    this);
+        }
+
+        boolean isOutdated() {
+            return answer != null && !mesh.stillAgrees(greeting.clusterId(), answer.clusterId());
+        }
+
+        void expectAnswer() {
+            awaitingAnswer = true;
+            if (!ticking) {
+                ticking = true;
+                loop.schedule(TICK_MICROS, this::tick);
+            }
+        }
+
+        private void tick() {
+            ticking = false;
+            if (ended || !awaitingAnswer) {
+                return;
+            }
+            if (++silentTicks < (answer == null && mesh.tls() != null ? SILENT_TICKS_IN_TLS_HANDSHAKE : SILENT_TICKS)) {
+                expectAnswer();
+            } else {
+                fail("it does not answer", false);
+            }
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object read) {
+            if (ended) {
+                return;
+            }
+            // While the socket is full nothing is flushed, so nothing else would renew the expectation.
+            awaitingAnswer = !context.channel().isWritable();
+            silentTicks = 0;
+            Tagged message = (Tagged) read;
+            if (answer == null) {
+                onGreeted(context.channel(), Greeting.decode(message));
+            } else if (message.tag() == Tags.REDIRECT) {
+                var in = ByteBuffer.wrap(message.message());
+                sender.redirect(server, in.getInt(), in.getInt());
+            }
+        }
+
+        private void onGreeted(Channel ready, Greeting heard) {
+            String objection = mesh.objection(ready, heard, mesh.clusterId());
+            if (objection != null) {
+                fail(objection, true);
+                return;
+            }
+            answer = heard;
+            mesh.addressBook().reached(server);
+            outbox.sendTo(ready);
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            outbox.flushSoon();
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof IdleStateEvent && !awaitingAnswer && outbox.queuedBytes() == 0) {
+                retire();
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            fail("it closed the connection", false);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            boolean refused = failure instanceof RefusedException || failure.getCause() instanceof SSLException;
+            fail(Failures.describe(failure), refused);
+        }
+
+        private void fail(String reason, boolean refused) {
+            if (!ended) {
+                retire();
+                rest(reason, refused);
+            }
+        }
+
+        void retire() {
+            if (!ended) {
+                ended = true;
+                connection = null;
+                outbox.clear();
+                Objects.requireNonNull(channel).close();
+            }
+        }
+    }
+}

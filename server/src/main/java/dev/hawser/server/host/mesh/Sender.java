@@ -1,0 +1,33 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.net.NettyLoop;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One loop's connections to the other servers, and which of them leads to each mailbox. */
+final class Sender {
+    private record Place(int server, int number) {}
+
+    private final NettyMesh mesh;
+    private final NettyLoop loop;
+    private final Map<Place, Outbound> byMailboxTag = new HashMap<>();
+    private final Map<Place, Outbound> byLoopIndex = new HashMap<>();
+
+    Sender(NettyMesh mesh, NettyLoop loop) {
+        this.mesh = mesh;
+        this.loop = loop;
+    }
+
+    void send(int server, int tag, byte[] message) {
+        Outbound known = byMailboxTag.get(new Place(server, tag));
+        (known != null ? known : redirect(server, tag, 0)).send(tag, message);
+    }
+
+    /** Sends a mailbox's messages to the given loop of its server from now on. */
+    Outbound redirect(int server, int tag, int loopIndex) {
+        Outbound outbound = byLoopIndex.computeIfAbsent(
+                new Place(server, loopIndex), unused -> new Outbound(mesh, this, loop, server, loopIndex));
+        byMailboxTag.put(new Place(server, tag), outbound);
+        return outbound;
+    }
+}

@@ -1,0 +1,24 @@
+package dev.hawser.server.host.mesh;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.replication.world.Mailbox;
+
+/** The tags on a connection between servers: a mailbox's kind and number, or a negative number for the mesh itself. */
+final class Tags {
+    /** A {@link Greeting}, first in both directions. */
+    static final int GREETING = -1;
+    /** Back to the sender, soon after any bytes arrived. */
+    static final int ALIVE = -2;
+    /** Back to the sender: a mailbox's tag and the index of its loop, as two four-byte numbers. */
+    static final int REDIRECT = -3;
+
+    private static final int NUMBER_BITS = 24;
+
+    private Tags() {}
+
+    static int of(Mailbox.Kind kind, int number) {
+        invariant(number >>> NUMBER_BITS == 0, "mailbox number %s is beyond %s bits", number, NUMBER_BITS);
+        return kind.ordinal() << NUMBER_BITS | number;
+    }
+}

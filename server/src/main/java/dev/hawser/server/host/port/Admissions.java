@@ -1,0 +1,74 @@
+package dev.hawser.server.host.port;
+
+import dev.hawser.net.NettyLink;
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts what the connections of one port take, so that no crowd of them can take it all. Any thread may call it. */
+final class Admissions {
+    /** Past this the oldest stranger goes. Refusing the newest would let idle sockets lock the other servers out. */
+    static final int MAX_STRANGERS = 2_048;
+
+    private static final int HEAP_SHARE_FOR_PARTIAL_MESSAGES = 8;
+
+    private final int maxClients;
+    private final long maxPartialBytes = Math.max(
+            2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES);
+    private final AtomicLong partialBytes = new AtomicLong();
+    private final AtomicInteger clients = new AtomicInteger();
+    private final Set<Channel> strangers = new LinkedHashSet<>();
+    private final AtomicIntegerArray loadByLane;
+
+    Admissions(int maxClients, int lanes) {
+        this.maxClients = maxClients;
+        this.loadByLane = new AtomicIntegerArray(lanes);
+    }
+
+    /** Returns the least busy lane, and counts a connection there until {@link #leaveLane}. */
+    int enterLane() {
+        int best = 0;
+        for (int lane = 1; lane < loadByLane.length(); lane++) {
+            best = loadByLane.get(lane) < loadByLane.get(best) ? lane : best;
+        }
+        loadByLane.incrementAndGet(best);
+        return best;
+    }
+
+    void leaveLane(int lane) {
+        loadByLane.decrementAndGet(lane);
+    }
+
+    /** Notes a connection that has yet to send a whole message. */
+    synchronized void addStranger(Channel channel) {
+        strangers.add(channel);
+        if (strangers.size() > MAX_STRANGERS) {
+            Channel oldest = strangers.iterator().next();
+            strangers.remove(oldest);
+            oldest.close();
+        }
+    }
+
+    synchronized void removeStranger(Channel channel) {
+        strangers.remove(channel);
+    }
+
+    /** Counts a client until its channel closes, and tells whether there was room for it. */
+    boolean admitClient(Channel channel) {
+        boolean fits = clients.incrementAndGet() <= maxClients;
+        channel.closeFuture().addListener(closed -> clients.decrementAndGet());
+        return fits;
+    }
+
+    int clients() {
+        return clients.get();
+    }
+
+    /** Counts bytes of large messages that are still arriving, and tells whether all of them together fit. */
+    boolean addPartialBytes(long bytes) {
+        return partialBytes.addAndGet(bytes) <= maxPartialBytes;
+    }
+}

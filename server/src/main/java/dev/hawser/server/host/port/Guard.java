@@ -1,0 +1,131 @@
+package dev.hawser.server.host.port;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches the bytes of an accepted connection, whatever their framing, and ends it if it holds resources without
+ * getting anywhere: a first message that is late or large, or a later one that drips.
+ */
+final class Guard extends ChannelInboundHandlerAdapter {
+    /** Room for a hello with a large token. */
+    static final int MAX_FIRST_MESSAGE_BYTES = 16 << 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
+    private static final int MAX_STRANGER_BYTES = 2 * MAX_FIRST_MESSAGE_BYTES;
+    private static final int MIN_BYTES_PER_PERIOD = 16 << 10;
+    private static final int UNCOUNTED_PARTIAL_BYTES = 64 << 10;
+
+    private final Channel channel;
+    private final Admissions admissions;
+    private final int lane;
+    private final Duration patience;
+    private @Nullable Future<?> check;
+    private boolean stranger = true;
+    private long messages;
+    private long partialBytes;
+    private long countedBytes;
+
+    Guard(Channel channel, Admissions admissions, int lane, Duration patience) {
+        this.channel = channel;
+        this.admissions = admissions;
+        this.lane = lane;
+        this.patience = patience;
+    }
+
+    /** Is told of each whole message. */
+    void onMessage() {
+        messages++;
+        partialBytes = 0;
+        releaseCountedBytes();
+        if (stranger) {
+            stranger = false;
+            admissions.removeStranger(channel);
+        }
+    }
+
+    /** Is told of whole frames that are not messages, such as pings. */
+    void onControlFrame(int bytes) {
+        if (!stranger) {
+            partialBytes = Math.max(0, partialBytes - bytes);
+        }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        admissions.addStranger(channel);
+        checkLater();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        onMessage();
+        admissions.leaveLane(lane);
+        if (check != null) {
+            check.cancel(false);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        partialBytes += ((ByteBuf) bytes).readableBytes();
+        context.fireChannelRead(bytes);
+        if (partialBytes == 0) {
+            return;
+        }
+        if (stranger && partialBytes > MAX_STRANGER_BYTES) {
+            drop("its first message is too large");
+        } else if (partialBytes > UNCOUNTED_PARTIAL_BYTES && !countPartialBytes()) {
+            drop("too many large messages are arriving at once");
+        } else if (check == null) {
+            checkLater();
+        }
+    }
+
+    private boolean countPartialBytes() {
+        long added = partialBytes - countedBytes;
+        countedBytes = partialBytes;
+        return admissions.addPartialBytes(added);
+    }
+
+    private void releaseCountedBytes() {
+        if (countedBytes > 0) {
+            admissions.addPartialBytes(-countedBytes);
+            countedBytes = 0;
+        }
+    }
+
+    private void checkLater() {
+        long messagesThen = messages;
+        long bytesThen = partialBytes;
+        check = channel.eventLoop()
+                .schedule(() -> checkProgress(messagesThen, bytesThen), patience.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void checkProgress(long messagesThen, long bytesThen) {
+        check = null;
+        if (stranger) {
+            drop("it sent no whole message in time");
+        } else if (partialBytes > 0) {
+            boolean heldBack = !channel.config().isAutoRead();
+            if (heldBack || messages > messagesThen || partialBytes - bytesThen >= MIN_BYTES_PER_PERIOD) {
+                checkLater();
+            } else {
+                drop("a message arrives too slowly");
+            }
+        }
+    }
+
+    private void drop(String reason) {
+        LOG.debug("Dropped {}: {}", channel.remoteAddress(), reason);
+        channel.close();
+    }
+}

@@ -1,0 +1,63 @@
+package dev.hawser.server.host.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerConfigTest {
+    private static final String MINIMAL = "id = 1\ndata = 'data'\n";
+
+    private final Path folder;
+
+    ServerConfigTest(@TempDir Path folder) {
+        this.folder = folder;
+    }
+
+    @Test
+    void flagsWinOverTheFileAndPathsStartFromIt() throws IOException {
+        var config = load(MINIMAL + "roles = ['gateway']\n[seeds]\n2 = 'port-2:7400'", Map.of("id", "7"));
+
+        assertThat(config.id()).isEqualTo(7);
+        assertThat(config.data()).isEqualTo(folder.resolve("data"));
+        assertThat(config.store()).isFalse();
+        assertThat(config.seeds()).isEqualTo(Map.of(2, "port-2:7400"));
+    }
+
+    @Test
+    void everyMistakeIsNamedWithItsLine() {
+        assertThatThrownBy(() -> load("id = 'one'\nlisen = 'a:1'\nroles = []\n[seeds]\nfirst = 'a'", Map.of()))
+                .hasMessageContainingAll(
+                        "hawser.toml:1: 'id' must be a whole number",
+                        "hawser.toml:2: 'lisen' is not a setting. The nearest is 'listen'",
+                        "hawser.toml:3: 'roles' must be a list",
+                        "hawser.toml:5: 'seeds.first' must be an address",
+                        "'data' is missing");
+        assertThatThrownBy(() -> load("id = 1\ndata = /var", Map.of())).hasMessageContaining("hawser.toml:2");
+    }
+
+    @Test
+    void anUnsecuredServerLeavesLoopbackOnlyWhenToldInSoManyWords() throws IOException {
+        String open = MINIMAL + "listen = '0.0.0.0:7400'\nadvertise = 'port-1:7400'\n";
+
+        assertThatThrownBy(() -> load(open, Map.of())).hasMessageContaining("anyone on the network");
+        assertThat(load(open + "security.allow-unsecured-network = true", Map.of())
+                        .security())
+                .isNull();
+    }
+
+    @Test
+    void halfOfSecurityIsAMistake() {
+        assertThatThrownBy(() -> load(MINIMAL + "security.jwks-url = 'http://example.org/keys'", Map.of()))
+                .hasMessageContainingAll("'security.certificate' is missing", "must be an https:// address");
+    }
+
+    private ServerConfig load(String toml, Map<String, String> flags) throws IOException {
+        return ServerConfig.load(Files.writeString(folder.resolve("hawser.toml"), toml), flags);
+    }
+}

@@ -1,0 +1,180 @@
+package dev.hawser.server.host.mesh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.net.channel.Preamble;
+import dev.hawser.net.channel.Tagged;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.host.Endpoint;
+import io.netty.buffer.ByteBufUtil;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyMeshTest {
+    private record Delivery(
+            int from, byte[] message, @Nullable NettyLoop loop) {}
+
+    private final BlockingQueue<Delivery> delivered = new LinkedBlockingQueue<>();
+    private final Endpoint two = new Endpoint(2, Map.of());
+    private final Endpoint one = new Endpoint(1, Map.of("seeds.2", two.address()));
+
+    @AfterEach
+    void close() {
+        one.close();
+        two.close();
+    }
+
+    @Test
+    void fourHundredGroupsAreSoonReachedOnTheirOwnLoops() throws Exception {
+        IntStream.range(0, 400).forEach(group -> open(two, group));
+        sendToAllGroups();
+        long misroutedAtFirst = two.mesh.counters().misrouted().sum();
+        assertThat(misroutedAtFirst).isPositive();
+
+        long misrouted;
+        do {
+            misrouted = two.mesh.counters().misrouted().sum();
+            sendToAllGroups();
+        } while (two.mesh.counters().misrouted().sum() > misrouted);
+    }
+
+    @Test
+    void theLargestMessageArrivesAndIsAnsweredAtAnAddressThatWasNeverConfigured() throws Exception {
+        open(one, 0);
+        open(two, 0);
+        byte[] largest = new byte[Mesh.MAX_MESSAGE_BYTES];
+        new Random(1).nextBytes(largest);
+
+        one.mesh.send(group(2, 0), largest);
+        assertThat(Arrays.equals(delivered.take().message(), largest)).isTrue();
+
+        two.mesh.send(group(1, 0), new byte[1]);
+        assertThat(delivered.take().from()).isEqualTo(2);
+    }
+
+    @Test
+    void aStuckMailboxDropsWhatDoesNotFit() {
+        open(one, 1);
+        var stuck = new CompletableFuture<Void>();
+        one.loops.get(1).execute(stuck::join);
+
+        byte[] megabyte = new byte[1 << 20];
+        IntStream.range(0, 200).forEach(unused -> one.mesh.send(group(1, 1), megabyte));
+        stuck.complete(null);
+
+        assertThat(one.mesh.counters().dropped().sum()).isBetween(70L, 80L);
+    }
+
+    @Test
+    void aConnectionThatGoesSilentIsReplaced() throws Exception {
+        open(two, 0);
+        try (var impostor = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            one.mesh.locate(2, "127.0.0.1:" + impostor.getLocalPort());
+            one.mesh.send(group(2, 0), new byte[1]);
+            try (Socket silent = impostor.accept()) {
+                write(silent, new Greeting(Greeting.VERSION, 0, 2, 1, 0, two.address()));
+                one.mesh.locate(2, two.address());
+
+                sendUntilDelivered();
+            }
+        }
+    }
+
+    @Test
+    void aMalformedMessageCostsOnlyItsConnection() throws Exception {
+        two.mesh.open(Mailbox.Kind.GROUP, 1, two.loops.get(0), (from, message) -> {
+            throw new MalformedException("nonsense");
+        });
+        open(two, 0);
+        one.mesh.send(group(2, 1), new byte[1]);
+
+        while (one.mesh.counters().failedConnections().sum() == 0) {
+            Thread.sleep(10);
+        }
+        sendUntilDelivered();
+    }
+
+    @Test
+    void mismatchedServersAreToldWhy() throws Exception {
+        two.mesh.joinCluster(0xA);
+
+        assertThat(answerTo(new Greeting(9, 0xA, 1, 2, 0, "a:1"))).contains("version 1, not 9");
+        assertThat(answerTo(new Greeting(1, 0xB, 1, 2, 0, "a:1"))).contains("000a and server 1 in cluster");
+        assertThat(answerTo(new Greeting(1, 0xA, 1, 3, 0, "a:1"))).contains("server 2's, not server 3's");
+        assertThat(answerTo(new Greeting(1, 0xA, 2, 2, 0, "a:1"))).contains("each needs its own");
+    }
+
+    @Test
+    void aServerThatLearnsOfAnotherClusterIsNoLongerHeard() throws Exception {
+        two.mesh.joinCluster(0xA);
+        open(two, 0);
+        one.mesh.send(group(2, 0), new byte[1]);
+        delivered.take();
+
+        one.mesh.joinCluster(0xB);
+        one.mesh.send(group(2, 0), new byte[1]);
+
+        assertThat(delivered.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    private void sendToAllGroups() throws InterruptedException {
+        one.loops
+                .get(1)
+                .execute(() -> IntStream.range(0, 400)
+                        .forEach(group -> one.mesh.send(group(2, group), new byte[] {(byte) (group % 3)})));
+        for (int count = 0; count < 400; count++) {
+            Delivery delivery = delivered.take();
+            assertThat(delivery.loop()).isSameAs(two.loops.get(delivery.message()[0]));
+        }
+    }
+
+    private void sendUntilDelivered() throws InterruptedException {
+        do {
+            one.mesh.send(group(2, 0), new byte[1]);
+        } while (delivered.poll(50, TimeUnit.MILLISECONDS) == null);
+    }
+
+    private String answerTo(Greeting greeting) throws IOException {
+        try (Socket socket = two.connect()) {
+            new DataOutputStream(socket.getOutputStream()).writeInt(Preamble.PEER.magic());
+            write(socket, greeting);
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    private static void write(Socket socket, Greeting greeting) throws IOException {
+        socket.getOutputStream().write(ByteBufUtil.getBytes(new Tagged(Tags.GREETING, greeting.encode()).toBuffer()));
+    }
+
+    private void open(Endpoint at, int group) {
+        at.mesh.open(
+                Mailbox.Kind.GROUP,
+                group,
+                at.loops.get(group % 3),
+                (from, message) -> delivered.add(new Delivery(from, message, NettyLoop.current())));
+    }
+
+    private static Mailbox group(int server, int number) {
+        return new Mailbox(server, Mailbox.Kind.GROUP, number);
+    }
+}
