@@ -1,5 +1,6 @@
 package dev.hawser;
 
+import dev.hawser.client.collections.LiveQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -163,8 +164,10 @@ public interface Hawser extends AutoCloseable {
      * Runs a read-only block now, and again whenever something that it last read has changed, and gives each result to
      * the listener. Both run on the executor, one at a time. Changes that come close together may cause one run.
      */
-    <T extends @Nullable Object> Subscription liveQuery(
-            Executor executor, Function<Snapshot, T> query, Consumer<? super T> listener);
+    default <T extends @Nullable Object> Subscription liveQuery(
+            Executor executor, Function<Snapshot, T> query, Consumer<? super T> listener) {
+        return watch(executor, new LiveQuery<T>(query, listener));
+    }
 
     /** Returns the state of the connection now. */
     ConnectionState state();

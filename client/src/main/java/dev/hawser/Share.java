@@ -1,5 +1,12 @@
 package dev.hawser;
 
+import dev.hawser.client.collections.JsonInspector;
+import dev.hawser.client.collections.StoredCounter;
+import dev.hawser.client.collections.StoredList;
+import dev.hawser.client.collections.StoredMap;
+import dev.hawser.client.collections.StoredQueue;
+import dev.hawser.client.collections.StoredSet;
+
 /**
  * An open share: a named group of collections, of which this process has a live copy.
  *
@@ -7,10 +14,14 @@ package dev.hawser;
  * Its name, kind and key type together identify it. A name has 1 to 100 characters, with no slash or control character.
  *
  * <p>Keys are {@code String}, {@code Long}, {@code Integer} or {@code UUID}. Numbers sort by value, strings by code
- * point, and UUIDs as their text does. Values are records, or any of the types that a record's components may have:
- * primitives and their boxes, {@code String}, {@code byte[]}, enums, records, {@code List}, {@code Set}, {@code Map},
- * {@code Optional}, {@link Ref}, {@code UUID}, {@code BigDecimal}, {@code BigInteger}, and the dates, times and
- * durations of {@code java.time}. Any other type throws {@link MappingException} here, before anything is written.
+ * point, and UUIDs as their text does. Values are records, enums, primitives and their boxes, {@code String}, {@code
+ * byte[]}, {@code UUID}, {@code BigDecimal}, {@code BigInteger}, and the dates, times and durations of {@code
+ * java.time}. A record's components may be null, and may also be a {@code List}, {@code Set}, {@code Map}, {@code
+ * Optional} or {@link Ref} of any of these. Any other type throws {@link MappingException} here, before anything is
+ * written.
+ *
+ * <p>Versions of a record can run side by side. A field that is not stored is read as zero, false, an empty collection,
+ * an empty optional or null, and a stored field that the record lacks survives a write.
  */
 public interface Share extends AutoCloseable {
     /** Returns the share's name. */
@@ -22,22 +33,34 @@ public interface Share extends AutoCloseable {
     }
 
     /** Returns a map. */
-    <K, V> SharedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType);
+    default <K, V> SharedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType) {
+        return new StoredMap<>(name(), name, keyType, valueType);
+    }
 
     /** Returns a set, whose elements have one of the key types. */
-    <E> SharedSet<E> set(String name, Class<E> elementType);
+    default <E> SharedSet<E> set(String name, Class<E> elementType) {
+        return new StoredSet<>(name(), name, elementType);
+    }
 
     /** Returns a counter without bounds. */
-    SharedCounter counter(String name);
+    default SharedCounter counter(String name) {
+        return new StoredCounter(name(), name);
+    }
 
     /** Returns a queue. */
-    <V> SharedQueue<V> queue(String name, Class<V> valueType);
+    default <V> SharedQueue<V> queue(String name, Class<V> valueType) {
+        return new StoredQueue<>(name(), name, valueType);
+    }
 
     /** Returns a list. */
-    <V> SharedList<V> list(String name, Class<V> valueType);
+    default <V> SharedList<V> list(String name, Class<V> valueType) {
+        return new StoredList<>(name(), name, valueType);
+    }
 
     /** Returns the share's contents as JSON, for tools that don't have its classes. */
-    ShareInspector inspector();
+    default ShareInspector inspector() {
+        return new JsonInspector(name());
+    }
 
     /**
      * Drops the live copy, without blocking. Held snapshots keep it. Transactions that use it from now on throw {@link

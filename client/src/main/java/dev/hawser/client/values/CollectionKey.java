@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CollectionKey {
     /** Follows a list's prefix in the keys of its elements' values. The order has letters of its own. */
-    public static final byte LIST_VALUES = 'v';
+    private static final byte LIST_VALUES = 'v';
 
     private static final int MAX_NAME_LENGTH = 100;
 

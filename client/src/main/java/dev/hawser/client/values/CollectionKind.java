@@ -42,10 +42,6 @@ public enum CollectionKind {
         return keyType;
     }
 
-    public boolean isMap() {
-        return this == mapOf(keyType);
-    }
-
     public boolean isSet() {
         return this == setOf(keyType);
     }

@@ -1,0 +1,134 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.ChangeSet;
+import dev.hawser.ReadContext;
+import dev.hawser.ShareInspector;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareReader;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.values.CollectionKind;
+import dev.hawser.client.values.Json;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Tree;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.ListOrder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a share by the rules of its keys alone. Collections of one name and different kinds are shown as one. */
+public final class JsonInspector implements ShareInspector {
+    private final String share;
+
+    public JsonInspector(String share) {
+        this.share = share;
+    }
+
+    @Override
+    public List<String> collections(ReadContext context) {
+        ShareReader reader = Raw.reader(context, share);
+        // A plain snapshot has no reads to record, and should list its collections even while some object is in doubt.
+        if (reader instanceof ShareWriter) {
+            reader.dependOn(KeyRange.ORDINARY);
+        }
+        Tree<byte[]> objects = reader.tree();
+        Set<String> names = new LinkedHashSet<>();
+        Key key = objects.firstIn(KeyRange.ORDINARY);
+        while (key != null) {
+            CollectionKey collection = CollectionKey.owning(key);
+            if (collection != null) {
+                names.add(collection.name());
+            }
+            Key next = collection == null ? key.successor() : collection.range().to();
+            key = objects.firstIn(new KeyRange(next, Key.RESERVED));
+        }
+        return List.copyOf(names);
+    }
+
+    @Override
+    public List<Item> items(ReadContext context, String name) {
+        ShareReader reader = Raw.reader(context, share);
+        List<Item> items = new ArrayList<>();
+        for (CollectionKind kind : CollectionKind.values()) {
+            CollectionKey collection = CollectionKey.of(name, kind);
+            if (kind == CollectionKind.LIST) {
+                idsOf(reader, collection).forEach(id -> items.add(read(reader, collection, collection.keyOf(id))));
+            } else {
+                reader.scan(collection.range(), (key, object) -> items.add(show(collection, key, object)));
+            }
+        }
+        return List.copyOf(items);
+    }
+
+    @Override
+    public @Nullable Item item(ReadContext context, String name, String key) {
+        ShareReader reader = Raw.reader(context, share);
+        for (CollectionKind kind : CollectionKind.values()) {
+            CollectionKey collection = CollectionKey.of(name, kind);
+            Key stored = parse(collection, key);
+            if (stored != null && reader.get(stored) != null) {
+                return read(reader, collection, stored);
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public List<Item> changedItems(ReadContext context, ChangeSet changes) {
+        ShareReader reader = Raw.reader(context, share);
+        List<Item> items = new ArrayList<>();
+        Set<String> reordered = new HashSet<>();
+        for (Key key : Raw.changedKeys(changes, share, KeyRange.ORDINARY)) {
+            CollectionKey collection = CollectionKey.owning(key);
+            if (collection == null) {
+                continue;
+            }
+            if (collection.entries().contains(key)) {
+                items.add(read(reader, collection, key));
+            } else if (reordered.add(collection.name())) {
+                String order =
+                        idsOf(reader, collection).stream().map(Json::quote).collect(Collectors.joining(",", "[", "]"));
+                items.add(new Item(collection.name(), "", order));
+            }
+        }
+        return List.copyOf(items);
+    }
+
+    private static List<String> idsOf(ShareReader reader, CollectionKey list) {
+        List<String> ids = new ArrayList<>();
+        reader.scan(new ListOrder(list.prefix()).positions(), (key, object) -> ids.add(StoredList.idIn(object)));
+        return ids;
+    }
+
+    private static @Nullable Key parse(CollectionKey collection, String text) {
+        try {
+            return collection.kind() == CollectionKind.QUEUE
+                    ? collection.prefix().plus(HexFormat.of().parseHex(text))
+                    : collection.keyOf(collection.kind().keyType().parse(text));
+        } catch (IllegalArgumentException ofAnotherKind) {
+            return null;
+        }
+    }
+
+    private static Item read(ShareReader reader, CollectionKey collection, Key key) {
+        return show(collection, key, reader.get(key));
+    }
+
+    private static Item show(CollectionKey collection, Key key, byte @Nullable [] object) {
+        return new Item(collection.name(), collection.textOf(key), object == null ? null : json(collection, object));
+    }
+
+    private static String json(CollectionKey collection, byte[] object) {
+        if (collection.kind() == CollectionKind.COUNTER) {
+            return String.valueOf(Counter.valueOf(object));
+        }
+        return collection.kind().isSet() ? "true" : Json.ofObject(object);
+    }
+}

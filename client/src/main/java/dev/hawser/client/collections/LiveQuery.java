@@ -1,0 +1,111 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.Changes;
+import dev.hawser.InDoubtException;
+import dev.hawser.Snapshot;
+import dev.hawser.Watcher;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.raw.ShareReader;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.values.CollectionKey;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A watcher that runs a block again only if something that it read has changed. It compares the copies that the block
+ * read with the new ones, and so does not care whether it is told of single commits or of a catch-up.
+ */
+public final class LiveQuery<T extends @Nullable Object> implements Watcher {
+    private final Function<Snapshot, T> query;
+    private final Consumer<? super T> listener;
+
+    /** Calls come one at a time, and each sees what the last one did. */
+    private @Nullable Recording lastRun;
+
+    public LiveQuery(Function<Snapshot, T> query, Consumer<? super T> listener) {
+        this.query = query;
+        this.listener = listener;
+    }
+
+    @Override
+    public void onChanges(Snapshot snapshot, Changes changes) {
+        RawSnapshot raw = (RawSnapshot) snapshot;
+        if (lastRun == null || lastRun.differsFrom(raw)) {
+            // Kept even if the block throws, so that it runs again when the cause has changed, and not before.
+            lastRun = new Recording(raw);
+            T result;
+            try {
+                result = query.apply(lastRun);
+            } finally {
+                lastRun.stop();
+            }
+            listener.accept(result);
+        }
+    }
+
+    /** A snapshot that notes what is read from it during the block. If it is kept for longer, it is an ordinary one. */
+    private static final class Recording implements RawSnapshot {
+        private final RawSnapshot snapshot;
+        private final Map<String, Boolean> heldByShare = new HashMap<>();
+        private final Map<String, ShareWriter> readsByShare = new HashMap<>();
+        private volatile boolean stopped;
+
+        Recording(RawSnapshot snapshot) {
+            this.snapshot = snapshot;
+        }
+
+        @Override
+        public ShareReader reader(String share) {
+            if (stopped || !holds(share)) {
+                return snapshot.reader(share);
+            }
+            return readsByShare.computeIfAbsent(
+                    share,
+                    name -> new ShareWriter(copyOf(snapshot, name), key -> {
+                        throw new InDoubtException(name, CollectionKey.describe(key));
+                    }));
+        }
+
+        @Override
+        public boolean holds(String share) {
+            return stopped ? snapshot.holds(share) : heldByShare.computeIfAbsent(share, snapshot::holds);
+        }
+
+        @Override
+        public long time() {
+            return snapshot.time();
+        }
+
+        @Override
+        public Duration age() {
+            return snapshot.age();
+        }
+
+        void stop() {
+            stopped = true;
+        }
+
+        boolean differsFrom(RawSnapshot later) {
+            return heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
+                    || readsByShare.values().stream()
+                            .anyMatch(reads ->
+                                    differs(reads, copyOf(later, reads.base().name())));
+        }
+
+        private static boolean differs(ShareWriter reads, ShareCopy later) {
+            return later.tree() != reads.base().tree()
+                    && (reads.firstChangedRead(later) != null
+                            || (reads.firstDoubtfulRead(reads.base()) != null
+                                    && reads.firstDoubtfulRead(later) == null));
+        }
+
+        private static ShareCopy copyOf(RawSnapshot snapshot, String share) {
+            return new ShareCopy(share, snapshot.reader(share).tree());
+        }
+    }
+}

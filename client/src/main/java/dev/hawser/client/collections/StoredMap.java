@@ -1,0 +1,131 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.ChangeSet;
+import dev.hawser.Index;
+import dev.hawser.ReadContext;
+import dev.hawser.Ref;
+import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
+import dev.hawser.Update;
+import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.mapping.StoredRef;
+import dev.hawser.client.raw.ShareReader;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.values.CollectionKind;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A map, as one object for each entry. */
+public final class StoredMap<K, V> extends StoredCollection implements SharedMap<K, V> {
+    private final KeyClass<K> keyClass;
+    private final ObjectMapper<V> mapper;
+
+    public StoredMap(String share, String name, Class<K> keyType, Class<V> valueType) {
+        super(share, name, CollectionKind.mapOf(KeyClass.of(keyType).stored()));
+        keyClass = KeyClass.of(keyType);
+        mapper = ObjectMapper.of(valueType);
+    }
+
+    @Override
+    public @Nullable V get(ReadContext context, K key) {
+        return mapper.get(reader(context), keys.keyOf(key));
+    }
+
+    @Override
+    public V require(ReadContext context, K key) {
+        return ref(key).require(context);
+    }
+
+    @Override
+    public boolean containsKey(ReadContext context, K key) {
+        return reader(context).get(keys.keyOf(key)) != null;
+    }
+
+    @Override
+    public void put(Transaction tx, K key, V value) {
+        mapper.put(writer(tx), keys.keyOf(key), value);
+    }
+
+    @Override
+    public void delete(Transaction tx, K key) {
+        writer(tx).write(new Change.Delete(keys.keyOf(key)));
+    }
+
+    @Override
+    public void update(Transaction tx, K key, Update update) {
+        mapper.update(writer(tx), keys.keyOf(key), update);
+    }
+
+    @Override
+    public boolean moveTo(Transaction tx, K key, SharedMap<K, V> target) {
+        StoredMap<K, V> other = (StoredMap<K, V>) target;
+        byte[] object = reader(tx).get(keys.keyOf(key));
+        if (object == null) {
+            return false;
+        }
+        Change.Put arrival = new Change.Put(other.keys.keyOf(key), object);
+        ShareWriter destination = other.writer(tx);
+        delete(tx, key);
+        destination.write(arrival);
+        return true;
+    }
+
+    @Override
+    public Map<K, V> scan(ReadContext context, @Nullable K from, @Nullable K to, int limit) {
+        if (limit < 0) {
+            throw new IllegalArgumentException("A scan's limit cannot be negative, as " + limit + " is.");
+        }
+        ShareReader reader = reader(context);
+        Key start = from == null ? keys.prefix() : keys.keyOf(from);
+        Key end = to == null ? keys.range().to() : keys.keyOf(to);
+        Map<K, V> entries = new LinkedHashMap<>();
+        if (limit > 0 && start.compareTo(end) < 0) {
+            reader.scan(new KeyRange(start, end), (key, object) -> {
+                entries.put(keyAt(key), mapper.decode(object));
+                return entries.size() < limit;
+            });
+        }
+        return Collections.unmodifiableMap(entries);
+    }
+
+    @Override
+    public List<K> keys(ReadContext context) {
+        return collect(context, keys.range(), (key, object) -> keyAt(key));
+    }
+
+    @Override
+    public List<V> values(ReadContext context) {
+        return collect(context, keys.range(), (key, object) -> mapper.decode(object));
+    }
+
+    @Override
+    public int size(ReadContext context) {
+        return count(context, keys.range());
+    }
+
+    @Override
+    public Ref<V> ref(K key) {
+        return new StoredRef<>(share(), keys.keyOf(key), mapper.type());
+    }
+
+    @Override
+    public <A> Index<A, K, V> index(Function<? super V, ? extends @Nullable A> attribute) {
+        return new LocalIndex<>(this, object -> attribute.apply(mapper.decode(object)));
+    }
+
+    @Override
+    public List<K> changedKeys(ChangeSet changes) {
+        return changed(changes).stream().map(this::keyAt).toList();
+    }
+
+    K keyAt(Key stored) {
+        return keyClass.in(keys, stored);
+    }
+}

@@ -1,0 +1,65 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.ReadContext;
+import dev.hawser.SharedQueue;
+import dev.hawser.Transaction;
+import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.values.CollectionKind;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A queue, as one object for each value, under a key that the leader makes from the time of its commit. */
+public final class StoredQueue<V> extends StoredCollection implements SharedQueue<V> {
+    private final ObjectMapper<V> mapper;
+
+    public StoredQueue(String share, String name, Class<V> valueType) {
+        super(share, name, CollectionKind.QUEUE);
+        mapper = ObjectMapper.of(valueType);
+    }
+
+    @Override
+    public void append(Transaction tx, V value) {
+        writer(tx).write(new Write.Append(keys.prefix(), mapper.encode(value)));
+    }
+
+    @Override
+    public @Nullable V peek(ReadContext context) {
+        Map.Entry<Key, byte[]> head = head(context);
+        return head == null ? null : mapper.decode(head.getValue());
+    }
+
+    @Override
+    public @Nullable V poll(Transaction tx) {
+        Map.Entry<Key, byte[]> head = head(tx);
+        if (head == null) {
+            return null;
+        }
+        V value = mapper.decode(head.getValue());
+        writer(tx).write(new Change.Delete(head.getKey()));
+        return value;
+    }
+
+    @Override
+    public List<V> values(ReadContext context) {
+        return collect(context, keys.range(), (key, object) -> mapper.decode(object));
+    }
+
+    @Override
+    public int size(ReadContext context) {
+        return count(context, keys.range());
+    }
+
+    private Map.@Nullable Entry<Key, byte[]> head(ReadContext context) {
+        List<Map.Entry<Key, byte[]>> first = new ArrayList<>(1);
+        reader(context).scan(keys.range(), (key, object) -> {
+            first.add(Map.entry(key, object));
+            return false;
+        });
+        return first.isEmpty() ? null : first.get(0);
+    }
+}

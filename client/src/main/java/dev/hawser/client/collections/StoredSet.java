@@ -1,0 +1,50 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.ChangeSet;
+import dev.hawser.ReadContext;
+import dev.hawser.SharedSet;
+import dev.hawser.Transaction;
+import dev.hawser.client.values.CollectionKind;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import java.util.List;
+
+/** A set, as one object without fields for each element. */
+public final class StoredSet<E> extends StoredCollection implements SharedSet<E> {
+    private final KeyClass<E> elementClass;
+
+    public StoredSet(String share, String name, Class<E> elementType) {
+        super(share, name, CollectionKind.setOf(KeyClass.of(elementType).stored()));
+        elementClass = KeyClass.of(elementType);
+    }
+
+    @Override
+    public boolean contains(ReadContext context, E element) {
+        return reader(context).get(keys.keyOf(element)) != null;
+    }
+
+    @Override
+    public void add(Transaction tx, E element) {
+        writer(tx).write(new Change.Put(keys.keyOf(element), Fields.NONE));
+    }
+
+    @Override
+    public void remove(Transaction tx, E element) {
+        writer(tx).write(new Change.Delete(keys.keyOf(element)));
+    }
+
+    @Override
+    public List<E> elements(ReadContext context) {
+        return collect(context, keys.range(), (key, object) -> elementClass.in(keys, key));
+    }
+
+    @Override
+    public int size(ReadContext context) {
+        return count(context, keys.range());
+    }
+
+    @Override
+    public List<E> changedElements(ChangeSet changes) {
+        return changed(changes).stream().map(key -> elementClass.in(keys, key)).toList();
+    }
+}
