@@ -24,5 +24,6 @@ public interface Transaction extends ReadContext {
      * deadline, the transaction is aborted as {@link AbortReason#NOTHING_CHANGED}. This call never returns; its type
      * allows {@code return tx.awaitChange()}.
      */
+    @SuppressWarnings("TypeParameterUnusedInFormals")
     <T extends @Nullable Object> T awaitChange();
 }
