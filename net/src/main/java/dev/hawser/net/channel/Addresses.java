@@ -1,7 +1,5 @@
 package dev.hawser.net.channel;
 
-
-
 import java.net.InetSocketAddress;
 
 /** Reads and writes addresses of the form {@code host:port}, with an IPv6 host in brackets. */

@@ -1,7 +1,5 @@
 package dev.hawser.net.channel;
 
-
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
