@@ -16,7 +16,7 @@ public record Claim(int share, Span span, Mode mode) {
     /** How keys are used. */
     public enum Mode {
         READ,
-        /** A write whose order against others of this mode cannot be observed, or follows from commit times. */
+        /** A counter's adds and bounds, whose order among themselves cannot be observed. */
         COMMUTE,
         WRITE;
 
@@ -39,7 +39,11 @@ public record Claim(int share, Span span, Mode mode) {
                         part.share(), guard.key(), guard instanceof Guard.Between ? Mode.COMMUTE : Mode.READ));
             }
             for (Write write : part.writes()) {
-                claims.add(of(part.share(), write, attempt.snapshot()));
+                Claim claim = of(part.share(), write, attempt.snapshot());
+                // Many appends to one queue, or moves in one list, make the same claim.
+                if (claims.isEmpty() || !claim.equals(claims.get(claims.size() - 1))) {
+                    claims.add(claim);
+                }
             }
         }
         return claims;
@@ -47,7 +51,8 @@ public record Claim(int share, Span span, Mode mode) {
 
     public static Claim of(int share, Write write, long snapshot) {
         if (write instanceof Write.Append) {
-            return new Claim(share, Effects.appendsAfter(write.key(), snapshot), Mode.COMMUTE);
+            // Appends do not commute: a queue shows their order, which must agree with real time.
+            return new Claim(share, Effects.appendsAfter(write.key(), snapshot), Mode.WRITE);
         }
         if (write instanceof Write.Place || write instanceof Write.Unplace) {
             return new Claim(share, new ListOrder(write.key()).keys(), Mode.WRITE);

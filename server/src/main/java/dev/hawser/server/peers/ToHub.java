@@ -65,6 +65,14 @@ public sealed interface ToHub extends Message {
         }
     }
 
+    /** Says that the group is alive and has heard {@code AskLatest}, but that the answer waits for a decision. */
+    record Reached(int group, long round) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(5).writeVarint(group).writeVarint(round);
+        }
+    }
+
     static ToHub read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -74,6 +82,7 @@ public sealed interface ToHub extends Message {
             case 4 ->
                 new CopyChunk(
                         in.readInt(), in.readLong(), in.readInt(), in.readBoolean(), in.readVarint(), in.readSlice());
+            case 5 -> new Reached(in.readInt(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }
