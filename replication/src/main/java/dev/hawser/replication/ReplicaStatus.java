@@ -25,7 +25,7 @@ public record ReplicaStatus(
         REJOINING,
         FOLLOWER,
         LEADER,
-        /** Its disk failed, or it was removed from the group. */
+        /** It was discarded or closed, its disk failed, or a forced rejoin of others left it with commits that they lack. */
         STOPPED
     }
 }

@@ -1,0 +1,95 @@
+package dev.hawser.replication.checkpoint;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.wal.GuardedDisk;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The checkpoints of all groups on one server. They are written one at a time, so that they never add up to a burst. */
+public final class CheckpointFolder {
+    private static final Pattern NAME = Pattern.compile("group-(\\d{1,9})-(0\\d{18})\\.checkpoint");
+    private static final Pattern UNFINISHED = Pattern.compile("group-\\d+\\.(writing|download)");
+
+    private final GuardedDisk guarded;
+    private final Loop background;
+    private final long bytesPerSecond;
+
+    /** The groups that want to write, each at most once. The first has the turn. Belongs to the background loop. */
+    private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+
+    private record Turn(CheckpointFiles owner, Runnable begin) {}
+
+    public CheckpointFolder(GuardedDisk guarded, Loop background, long bytesPerSecond) {
+        this.guarded = guarded;
+        this.background = background;
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the index of each group's newest checkpoint, and removes what a crash left beside them. */
+    public static Map<Integer, Long> scan(Disk disk) throws IOException {
+        // A killed process may have left a rename that is visible but not durable.
+        disk.syncFolder();
+        Map<Integer, Long> newest = new TreeMap<>();
+        for (String name : disk.list()) {
+            Matcher checkpoint = NAME.matcher(name);
+            if (checkpoint.matches()) {
+                int group = Integer.parseInt(checkpoint.group(1));
+                Long older = newest.put(group, Long.parseLong(checkpoint.group(2)));
+                if (older != null) {
+                    disk.delete(name(group, older));
+                }
+            } else if (UNFINISHED.matcher(name).matches()) {
+                disk.delete(name);
+            }
+        }
+        return newest;
+    }
+
+    public static String name(int group, long index) {
+        return String.format(Locale.ROOT, "group-%d-%019d.checkpoint", group, index);
+    }
+
+    /** Returns the files of a replica on the loop, whose newest checkpoint has the index, or 0 if it has none. */
+    public CheckpointFiles filesOf(int group, long index, Loop loop) {
+        return new CheckpointFiles(this, group, index, loop);
+    }
+
+    void run(long delayMicros, GuardedDisk.Work work) {
+        if (delayMicros > 0) {
+            background.schedule(delayMicros, () -> guarded.attempt(work));
+        } else {
+            background.execute(() -> guarded.attempt(work));
+        }
+    }
+
+    long nowMicros() {
+        return background.nowMicros();
+    }
+
+    long microsToWrite(long bytes) {
+        return bytes * Micros.ofSeconds(1) / bytesPerSecond;
+    }
+
+    void awaitTurn(CheckpointFiles owner, Runnable begin) {
+        turns.add(new Turn(owner, begin));
+        if (turns.size() == 1) {
+            begin.run();
+        }
+    }
+
+    /** Ends a group's turn, or its wait for one. */
+    void endTurn(CheckpointFiles owner) {
+        boolean hadTurn = !turns.isEmpty() && turns.getFirst().owner().equals(owner);
+        turns.removeIf(turn -> turn.owner().equals(owner));
+        if (hadTurn && !turns.isEmpty()) {
+            turns.getFirst().begin().run();
+        }
+    }
+}

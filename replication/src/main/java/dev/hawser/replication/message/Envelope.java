@@ -1,0 +1,127 @@
+package dev.hawser.replication.message;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Position;
+import java.util.List;
+
+/**
+ * A message with what its sender was when it made it.
+ *
+ * @param incarnation a random number that the replica drew when it started
+ * @param rejoining whether the replica may have forgotten what it promised before it started
+ */
+public record Envelope(int term, long incarnation, boolean rejoining, Message message) {
+    private static final int MAX_TERM = 1 << 30;
+
+    private enum Kind {
+        APPEND,
+        ACK,
+        MISMATCH,
+        BEAT,
+        ALIVE,
+        VOTE_REQUEST,
+        VOTE,
+        TAKE_OVER,
+        READMIT,
+        OFFER,
+        FETCH,
+        PIECE,
+        SPOILED
+    }
+
+    public byte[] encode() {
+        var out = new ByteWriter(64 + bulkBytes());
+        out.writeVarint(term).writeLong(incarnation).writeBoolean(rejoining);
+        if (message instanceof Message.Append append) {
+            append.previous().write(out.writeEnum(Kind.APPEND).writeVarint(append.sequence()));
+            Entry.writeAll(append.entries(), out.writeVarint(append.commitIndex()));
+        } else if (message instanceof Message.Ack ack) {
+            out.writeEnum(Kind.ACK).writeVarint(ack.sequence()).writeVarint(ack.index());
+        } else if (message instanceof Message.Mismatch mismatch) {
+            mismatch.hint().write(out.writeEnum(Kind.MISMATCH).writeVarint(mismatch.sequence()));
+        } else if (message instanceof Message.Beat beat) {
+            beat.committed().write(out.writeEnum(Kind.BEAT));
+            out.writeBoolean(beat.wantsAnswer());
+        } else if (message instanceof Message.Alive) {
+            out.writeEnum(Kind.ALIVE);
+        } else if (message instanceof Message.VoteRequest request) {
+            request.last()
+                    .write(out.writeEnum(Kind.VOTE_REQUEST)
+                            .writeLong(request.round())
+                            .writeEnum(request.ballot()));
+        } else if (message instanceof Message.Vote vote) {
+            out.writeEnum(Kind.VOTE).writeLong(vote.round()).writeBoolean(vote.granted());
+        } else if (message instanceof Message.TakeOver takeOver) {
+            takeOver.last().write(out.writeEnum(Kind.TAKE_OVER));
+        } else if (message instanceof Message.Readmit readmit) {
+            out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
+        } else if (message instanceof Message.Offer offer) {
+            offer.last().write(out.writeEnum(Kind.OFFER).writeVarint(offer.sequence()));
+            out.writeVarint(offer.sizeBytes());
+        } else if (message instanceof Message.Fetch fetch) {
+            out.writeEnum(Kind.FETCH)
+                    .writeVarint(fetch.index())
+                    .writeVarint(fetch.offset())
+                    .writeVarint(fetch.length());
+        } else if (message instanceof Message.Piece piece) {
+            out.writeEnum(Kind.PIECE)
+                    .writeVarint(piece.index())
+                    .writeVarint(piece.offset())
+                    .writeBytes(piece.bytes());
+        } else {
+            out.writeEnum(Kind.SPOILED).writeVarint(((Message.Spoiled) message).index());
+        }
+        return out.toArray();
+    }
+
+    private int bulkBytes() {
+        if (message instanceof Message.Append append) {
+            return Math.toIntExact(Entry.sizeBytes(append.entries()));
+        }
+        return message instanceof Message.Piece piece ? piece.bytes().length : 0;
+    }
+
+    public static Envelope decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        int term = in.readInt();
+        ByteReader.require(term <= MAX_TERM, "a term is out of range");
+        var envelope = new Envelope(term, in.readLong(), in.readBoolean(), readMessage(in, term));
+        in.expectEnd();
+        return envelope;
+    }
+
+    private static Message readMessage(ByteReader in, int term) {
+        return switch (in.readEnum(Kind.values())) {
+            case APPEND -> readAppend(in, term);
+            case ACK -> new Message.Ack(in.readVarint(), Position.readIndex(in));
+            case MISMATCH -> new Message.Mismatch(in.readVarint(), Position.read(in));
+            case BEAT -> new Message.Beat(Position.read(in), in.readBoolean());
+            case ALIVE -> new Message.Alive();
+            case VOTE_REQUEST ->
+                new Message.VoteRequest(in.readLong(), in.readEnum(Message.Ballot.values()), Position.read(in));
+            case VOTE -> new Message.Vote(in.readLong(), in.readBoolean());
+            case TAKE_OVER -> new Message.TakeOver(Position.read(in));
+            case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
+            case OFFER -> new Message.Offer(in.readVarint(), Position.read(in), in.readVarint());
+            case FETCH -> new Message.Fetch(Position.readIndex(in), in.readVarint(), in.readInt());
+            case PIECE -> new Message.Piece(Position.readIndex(in), in.readVarint(), in.readBytes());
+            case SPOILED -> new Message.Spoiled(Position.readIndex(in));
+        };
+    }
+
+    private static Message.Append readAppend(ByteReader in, int term) {
+        var append = new Message.Append(in.readVarint(), Position.read(in), Position.readIndex(in), Entry.readAll(in));
+        List<Entry> entries = append.entries();
+        if (!entries.isEmpty()) {
+            Entry first = entries.get(0);
+            ByteReader.require(
+                    first.index() == append.previous().index() + 1
+                            && first.term() >= append.previous().term()
+                            && entries.get(entries.size() - 1).term() <= term,
+                    "entries follow the previous one, and are not from a later term");
+        }
+        return append;
+    }
+}

@@ -1,0 +1,141 @@
+package dev.hawser.replication.replica;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.checkpoint.CheckpointHeader;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Members;
+import dev.hawser.replication.log.Operation;
+import dev.hawser.replication.log.Position;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds committed entries to the state machine. It runs outside the Raft library, which would swallow the machine's
+ * exceptions, and in short slices, so that a long replay does not silence the replica. Its queue holds entries of the
+ * log since the last checkpoint, so the log's limit is its own.
+ */
+final class Applier {
+    private static final long SLICE_MICROS = Micros.ofMillis(5);
+
+    private final Context context;
+    private final StateMachine machine;
+    private final ArrayDeque<Entry> committed = new ArrayDeque<>();
+    private final List<byte[]> parts = new ArrayList<>();
+    private CheckpointHeader beforeCommand; private Position last;
+    private Members members;
+    private long membersIndex;
+    private long appliedBytes;
+    private @Nullable Position termOpening;
+    private boolean leading;
+    private boolean slicePosted;
+
+    Applier(Context context, StateMachine machine, CheckpointHeader base) {
+        this.context = context;
+        this.machine = machine;
+        this.beforeCommand = base; this.last = base.last();
+        this.members = base.members();
+        this.membersIndex = base.membersIndex();
+    }
+
+    long index() {
+        return last.index();
+    }
+
+    Members members() {
+        return members;
+    }
+
+    /** Returns the size of all entries that it has applied. */
+    long appliedBytes() {
+        return appliedBytes;
+    }
+
+    boolean isLeading() {
+        return leading;
+    }
+
+    /** Returns the index at which a checkpoint can be taken now. Half a command is not in the machine's state. */
+long checkpointIndex() { return parts.isEmpty() ? last.index() : beforeCommand.last().index(); }
+
+CheckpointHeader checkpointHeader() { return parts.isEmpty() ? new CheckpointHeader(context.group, last, membersIndex, members) : beforeCommand; }
+
+    void add(Entry entry) {
+        committed.add(entry);
+    }
+
+    /** Tells the machine that it leads once the entry that opens this replica's term has been applied. */
+    void leadFrom(Position opening) {
+        termOpening = opening;
+    }
+
+    void follow() {
+        termOpening = null;
+        if (leading) {
+            leading = false;
+            if (context.isStopped()) {
+                // The machine's own owner may be the one that is stopping the replica.
+                context.loop.execute(machine::onFollow);
+            } else {
+                machine.onFollow();
+            }
+        }
+    }
+
+    void retire() {
+        committed.clear();
+    }
+
+    void applySome() {
+        if (committed.isEmpty() || slicePosted) {
+            return;
+        }
+        long endMicros = context.loop.nowMicros() + SLICE_MICROS;
+        do {
+            apply(committed.remove());
+        } while (!committed.isEmpty() && context.loop.nowMicros() < endMicros);
+        if (!committed.isEmpty()) {
+            slicePosted = true;
+            // A timer, as a loop may run all posted tasks before it looks at its timers and connections.
+            context.loop.schedule(1, () -> context.step(() -> slicePosted = false));
+        }
+    }
+
+    private void apply(Entry entry) {
+        invariant(entry.index() == last.index() + 1, "entry %s is applied after %s", entry.index(), last.index());
+        if (entry.term() != last.term()) {
+            parts.clear();
+        }
+        if (entry.operation() instanceof Operation.Part part && !part.last()) { beforeCommand = checkpointHeader(); } last = entry.position();
+        appliedBytes += entry.sizeBytes();
+        if (entry.operation() instanceof Operation.Part part) {
+            parts.add(part.bytes());
+            if (part.last()) {
+                machine.apply(entry.index(), takeCommand());
+            }
+        } else if (entry.operation() instanceof Members changed) {
+            members = changed;
+            membersIndex = entry.index();
+        } else if (last.equals(termOpening)) {
+            leading = true;
+            machine.onLead(entry.term());
+        }
+    }
+
+    private byte[] takeCommand() {
+        byte[] command = parts.get(0);
+        if (parts.size() > 1) {
+            var joined =
+                    new ByteWriter(parts.stream().mapToInt(part -> part.length).sum());
+            parts.forEach(joined::writeRaw);
+            command = joined.toArray();
+        }
+        parts.clear();
+        return command;
+    }
+}

@@ -1,0 +1,146 @@
+package dev.hawser.replication.replica;
+
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.checkpoint.CheckpointFiles;
+import dev.hawser.replication.checkpoint.Download;
+import dev.hawser.replication.checkpoint.StoredCheckpoint;
+import dev.hawser.replication.message.Message;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the checkpoint that a leader offers. It asks for more only as pieces reach the disk, which paces the leader. */
+final class CheckpointReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointReceiver.class);
+    private static final int WINDOW_PIECES = 8;
+    private static final int MAX_RETRIES = 20;
+
+    private final Context context;
+    private final CheckpointFiles files;
+    private final StateMachine machine;
+    private final BiConsumer<StoredCheckpoint, StateMachine.Restore> onDurable;
+    private @Nullable Transfer transfer;
+    private boolean restoring;
+
+    private static final class Transfer {
+        final int source;
+        final long index;
+        final long sizeBytes;
+        final Download download;
+        final Set<Long> awaitedOffsets = new TreeSet<>();
+        long nextOffset;
+        int piecesBeingWritten;
+        long progressAtMicros;
+        int retries;
+
+        Transfer(int source, Message.Offer offer, Download download) {
+            this.source = source;
+            this.index = offer.last().index();
+            this.sizeBytes = offer.sizeBytes();
+            this.download = download;
+        }
+    }
+
+    CheckpointReceiver(
+            Context context,
+            CheckpointFiles files,
+            StateMachine machine,
+            BiConsumer<StoredCheckpoint, StateMachine.Restore> onDurable) {
+        this.context = context;
+        this.files = files;
+        this.machine = machine;
+        this.onDurable = onDurable;
+    }
+
+    void onOffer(int leader, Message.Offer offer) {
+        if (restoring
+                || (transfer != null
+                        && transfer.source == leader
+                        && transfer.index >= offer.last().index())) {
+            return;
+        }
+        LOG.info(
+                "Server {} fetches a checkpoint of group {} ({} bytes) from server {}",
+                context.self,
+                context.group,
+                offer.sizeBytes(),
+                leader);
+        transfer = new Transfer(leader, offer, files.download(offer.last().index()));
+        advance(transfer);
+    }
+
+    void onPiece(int from, Message.Piece piece) {
+        Transfer current = transfer;
+        if (current == null
+                || current.source != from
+                || current.index != piece.index()
+                || !current.awaitedOffsets.remove(piece.offset())) {
+            return;
+        }
+        current.piecesBeingWritten++;
+        current.download.write(
+                piece.offset(),
+                piece.bytes(),
+                () -> context.step(() -> {
+                    current.piecesBeingWritten--;
+                    if (current.equals(transfer)) {
+                        advance(current);
+                    }
+                }));
+    }
+
+    void tick() {
+        Transfer current = transfer;
+        if (current == null
+                || current.piecesBeingWritten > 0
+                || context.awakeMicros() - current.progressAtMicros < context.settings.electionTimeoutMicros()) {
+            return;
+        }
+        current.progressAtMicros = context.awakeMicros();
+        if (++current.retries > MAX_RETRIES) {
+            current.download.cancel();
+            transfer = null;
+        } else {
+            current.awaitedOffsets.forEach(offset -> fetch(current, offset));
+        }
+    }
+
+    private void advance(Transfer current) {
+        current.progressAtMicros = context.awakeMicros();
+        current.retries = 0;
+        while (current.nextOffset < current.sizeBytes
+                && current.awaitedOffsets.size() + current.piecesBeingWritten < WINDOW_PIECES) {
+            current.awaitedOffsets.add(current.nextOffset);
+            fetch(current, current.nextOffset);
+            current.nextOffset += context.settings.entryBytes();
+        }
+        if (current.awaitedOffsets.isEmpty() && current.piecesBeingWritten == 0) {
+            restore(current);
+        }
+    }
+
+    private void fetch(Transfer current, long offset) {
+        context.send(current.source, new Message.Fetch(current.index, offset, context.settings.entryBytes()));
+    }
+
+    private void restore(Transfer complete) {
+        transfer = null;
+        restoring = true;
+        StateMachine.Restore restore = machine.restore();
+        complete.download.finish(
+                restore,
+                checkpoint -> context.step(() -> {
+                    restoring = false;
+                    onDurable.accept(checkpoint, restore);
+                }),
+                damage -> context.step(() -> {
+                    LOG.error("The checkpoint from server {} is damaged ({})", complete.source, damage);
+                    restoring = false;
+                    complete.download.cancel();
+                    context.send(complete.source, new Message.Spoiled(complete.index));
+                }));
+    }
+}

@@ -1,0 +1,186 @@
+package dev.hawser.replication.replica;
+
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.checkpoint.CheckpointFiles;
+import dev.hawser.replication.checkpoint.StoredCheckpoint;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.message.Message;
+import dev.hawser.replication.raft.HeapLog;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a replica writes a checkpoint, trims its log once that is durable, and serves it to others. */
+final class Checkpointer {
+    private static final int MAX_PIECE_BYTES = 4 << 20;
+    private static final int MAX_PIECES_BEING_READ = 32;
+
+    private final Context context;
+    private final HeapLog log;
+    private final Applier applier;
+    private final StateMachine machine;
+    private final CheckpointFiles files;
+
+    private StoredCheckpoint newest;
+    private long appliedBytesAtNewest;
+
+    /** The part of the thresholds that applies this time. It varies, so that replicas do not all write at once. */
+    private double share;
+
+    private State state = State.IDLE;
+    private boolean wanted;
+    private boolean spoiled;
+    private long servingUntilMicros;
+    private int piecesBeingRead;
+
+    private enum State {
+        IDLE,
+        QUEUED,
+        HAS_TURN,
+        WRITING,
+        RETIRED
+    }
+
+    Checkpointer(
+            Context context,
+            HeapLog log,
+            Applier applier,
+            StateMachine machine,
+            CheckpointFiles files,
+            StoredCheckpoint base) {
+        this.context = context;
+        this.log = log;
+        this.applier = applier;
+        this.machine = machine;
+        this.files = files;
+        this.newest = base;
+        this.share = drawShare();
+        context.log.release(base.index(), base.sizeBytes());
+    }
+
+    void retire() {
+        if (state == State.QUEUED || state == State.HAS_TURN) {
+            files.passTurn();
+        }
+        state = State.RETIRED;
+    }
+
+    void writeIfDue() {
+        if (state == State.IDLE && isDue()) {
+            state = State.QUEUED;
+            files.awaitTurn(() -> context.step(() -> state = state == State.QUEUED ? State.HAS_TURN : state));
+        } else if (state == State.HAS_TURN) {
+            write();
+        }
+    }
+
+    /** Lets go of old segments: by a checkpoint, or by writing the entries again if that is cheaper or the only way. */
+    void unpinLog() {
+        if (state != State.IDLE) {
+            return;
+        }
+        boolean canWrite = applier.checkpointIndex() > newest.index();
+        if (!log.continuesFrom(newest.index()) || (canWrite && 4 * logBytes() >= newest.sizeBytes())) {
+            wanted = true;
+        } else {
+            List<Entry> entries = log.entriesAfter(newest.index());
+            context.log.replaceAll(entries);
+            context.log.release(newest.index(), newest.sizeBytes() + 2 * Entry.sizeBytes(entries));
+        }
+    }
+
+    /** Returns the checkpoint from which a follower can go on with this log, or null until there is one. */
+    @Nullable
+    StoredCheckpoint toOffer() {
+        if (spoiled || !log.continuesFrom(newest.index())) {
+            wanted = true;
+            return null;
+        }
+        return newest;
+    }
+
+    /** Notes that a checkpoint's file is damaged, and tells whether that is news. */
+    boolean spoil(long index) {
+        if (spoiled || index != newest.index()) {
+            return false;
+        }
+        spoiled = true;
+        return true;
+    }
+
+    void onFetch(int from, Message.Fetch fetch) {
+        if (fetch.index() != newest.index() || piecesBeingRead >= MAX_PIECES_BEING_READ) {
+            return;
+        }
+        // Restoring takes the follower a while too, and only then does it ask for the entries that follow.
+        servingUntilMicros = context.awakeMicros() + 10 * context.settings.electionTimeoutMicros();
+        piecesBeingRead++;
+        Consumer<Message> sender = context.sender(from);
+        files.readPiece(
+                fetch.index(),
+                fetch.offset(),
+                Math.min(fetch.length(), MAX_PIECE_BYTES),
+                bytes -> sender.accept(new Message.Piece(fetch.index(), fetch.offset(), bytes)),
+                () -> piecesBeingRead--);
+    }
+
+    /** Takes a durable checkpoint as the newest, unless there is a newer one. */
+    void adopt(StoredCheckpoint checkpoint) {
+        if (checkpoint.index() > newest.index()) {
+            newest = checkpoint;
+            spoiled = false;
+            context.log.release(checkpoint.index(), checkpoint.sizeBytes());
+        }
+    }
+
+    private boolean isDue() {
+        long entries = applier.checkpointIndex() - newest.index(); if (entries <= 0) {
+            return false;
+        }
+        int maxEntries = context.settings.checkpointEntries();
+        if (log.room() <= maxEntries * 3 / 4) {
+            return true;
+        }
+        // A new checkpoint would make a follower that is fetching this one start again.
+        if (context.awakeMicros() < servingUntilMicros && !spoiled) {
+            return logBytes() >= 4 * thresholdBytes();
+        }
+        return wanted || entries >= share * maxEntries || logBytes() >= share * thresholdBytes();
+    }
+
+    private void write() {
+        if (applier.checkpointIndex() <= newest.index()) {
+            state = State.IDLE;
+            files.passTurn();
+            return;
+        }
+        state = State.WRITING;
+        long appliedBytes = applier.appliedBytes();
+        files.write(
+                applier.checkpointHeader(), machine.checkpoint(), stored -> context.step(() -> onDurable(stored, appliedBytes)));
+    }
+
+    private void onDurable(StoredCheckpoint checkpoint, long appliedBytes) {
+        if (state == State.RETIRED) {
+            return;
+        }
+        state = State.IDLE;
+        wanted = false;
+        share = drawShare();
+        appliedBytesAtNewest = appliedBytes;
+        adopt(checkpoint);
+        log.trim(checkpoint.header(), thresholdBytes() / 2, context.settings.checkpointEntries() / 5);
+    }
+
+    private long logBytes() {
+        return applier.appliedBytes() - appliedBytesAtNewest;
+    }
+
+    private long thresholdBytes() {
+        return Math.max(context.settings.checkpointLogBytes(), newest.sizeBytes() / 2);
+    }
+
+    private double drawShare() {
+        return context.loop.random().nextDouble(0.7, 1);
+    }
+}

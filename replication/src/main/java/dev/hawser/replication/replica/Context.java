@@ -1,0 +1,133 @@
+package dev.hawser.replication.replica;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message;
+import dev.hawser.replication.wal.GroupLog;
+import dev.hawser.replication.wal.GuardedDisk;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import java.util.function.Consumer;
+
+/** What all parts of one replica share: who it is, its world, its clock, and whether it may be trusted yet. */
+final class Context {
+    final int group;
+    final int self;
+    final ReplicationSettings settings;
+    final Loop loop;
+    final Mesh mesh;
+    final GroupLog log;
+    final GuardedDisk disk;
+    final long incarnation;
+
+    private boolean mayBeNew;
+    private boolean rejoining = true;
+    private long awakeMicros;
+    private long lastTickMicros;
+    private Runnable settle = () -> {};
+    private boolean stopped;
+
+    Context(
+            int group,
+            ReplicationSettings settings,
+            Loop loop,
+            Mesh mesh,
+            GroupLog log,
+            GuardedDisk disk,
+            boolean mayBeNew) {
+        this.group = group;
+        this.self = mesh.self();
+        this.settings = settings;
+        this.loop = loop;
+        this.mesh = mesh;
+        this.log = log;
+        this.disk = disk;
+        this.mayBeNew = mayBeNew;
+        this.incarnation = loop.random().nextLong();
+        this.lastTickMicros = loop.nowMicros();
+    }
+
+    /** Tells whether the replica may have forgotten votes and entries, as any that has just started may. */
+    boolean isRejoining() {
+        return rejoining;
+    }
+
+    void readmit() {
+        rejoining = false;
+    }
+
+    boolean mayBeNew() {
+        return mayBeNew;
+    }
+
+    void force() {
+        rejoining = false;
+        mayBeNew = true;
+    }
+
+    long tickMicros() {
+        return settings.heartbeatMicros() / 2;
+    }
+
+    /** Returns the time that this replica has been able to listen. Its own pauses are not the others' silence. */
+    long awakeMicros() {
+        return awakeMicros;
+    }
+
+    void tick() {
+        long now = loop.nowMicros();
+        awakeMicros += Math.min(now - lastTickMicros, 2 * tickMicros());
+        lastTickMicros = now;
+    }
+
+    /** Sets what follows every step, to act on what the step changed. */
+    void afterEachStep(Runnable settle) {
+        this.settle = settle;
+    }
+
+    /** Runs one step of the replica, unless it has stopped. Everything that its loop runs for it goes through here. */
+    void step(Runnable step) {
+        if (!stopped) {
+            step.run();
+        }
+        if (!stopped) {
+            settle.run();
+        }
+    }
+
+    void post(Runnable step) {
+        loop.execute(() -> step(step));
+    }
+
+    /** Runs a step once all that the replica has written so far is durable. */
+    void whenSynced(Runnable step) {
+        log.whenSynced(() -> post(step));
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    void send(int to, Message message) {
+        sender(to).accept(message);
+    }
+
+    /** Sends a message that vouches for what has been written. The log's loop sends it, which saves a handoff. */
+    void sendWhenSynced(int to, Message message) {
+        Consumer<Message> sender = sender(to);
+        log.sendWhenSynced(() -> sender.accept(message));
+    }
+
+    /** Returns a way to send from any loop, as the replica is now. */
+    Consumer<Message> sender(int to) {
+        int term = log.state().term();
+        boolean wasRejoining = rejoining;
+        var mailbox = new Mailbox(to, Mailbox.Kind.RAFT, group);
+        return message -> mesh.send(mailbox, new Envelope(term, incarnation, wasRejoining, message).encode());
+    }
+}

@@ -1,0 +1,144 @@
+package dev.hawser.replication.replica;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaHost;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.checkpoint.CheckpointFolder;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Members;
+import dev.hawser.replication.wal.GroupLog;
+import dev.hawser.replication.wal.GroupState;
+import dev.hawser.replication.wal.GuardedDisk;
+import dev.hawser.replication.wal.Recovery;
+import dev.hawser.replication.wal.WriteAheadLog;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.replication.world.Mesh;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a server's replicas from what its disk held. Any thread may call it. */
+public final class Host implements ReplicaHost {
+    private final GuardedDisk guarded;
+    private final Mesh mesh;
+    private final Loop background;
+    private final ReplicationSettings settings;
+    private final CheckpointFolder checkpoints;
+    private final WriteAheadLog wal;
+    private final Map<Integer, RaftReplica> running = new TreeMap<>();
+    private final Map<Integer, Stored> stored = new TreeMap<>();
+    private final List<Integer> groupsOnDisk = new ArrayList<>();
+    private final boolean hasDamagedLog;
+    private @Nullable CompletableFuture<Void> closed;
+
+    /** What the disk holds of a group that is not running. The index is 0 if there is no checkpoint. */
+    record Stored(GroupState state, long checkpointIndex, List<Entry> entries) {}
+
+    private Host(GuardedDisk guarded, Mesh mesh, Loop walLoop, Loop background, ReplicationSettings settings)
+            throws IOException {
+        this.guarded = guarded;
+        this.mesh = mesh;
+        this.background = background;
+        this.settings = settings;
+        Disk disk = guarded.unguarded();
+        Map<Integer, Long> checkpointIndexes = CheckpointFolder.scan(disk);
+        Recovery recovery = Recovery.read(disk, checkpointIndexes);
+        Set<Integer> groups = new TreeSet<>(recovery.states().keySet());
+        groups.addAll(checkpointIndexes.keySet());
+        for (int group : groups) {
+            GroupState state = recovery.states().getOrDefault(group, GroupState.NEW);
+            long checkpointIndex = checkpointIndexes.getOrDefault(group, 0L);
+            if (state.discarded()) {
+                disk.delete(CheckpointFolder.name(group, checkpointIndex));
+                stored.put(group, new Stored(state, 0, List.of()));
+            } else {
+                stored.put(group, new Stored(state, checkpointIndex, recovery.takeEntries(group)));
+                groupsOnDisk.add(group);
+            }
+        }
+        disk.syncFolder();
+        hasDamagedLog = disk.list().stream()
+                .anyMatch(name -> name.startsWith("wal-") && name.endsWith(GuardedDisk.DAMAGED_SUFFIX));
+        checkpoints = new CheckpointFolder(guarded, background, settings.checkpointBytesPerSecond());
+        wal = new WriteAheadLog(recovery, guarded, walLoop, background, settings, this::onPinning);
+    }
+
+    /** See {@link Replication#open}. */
+    public static ReplicaHost open(
+            GuardedDisk disk, Mesh mesh, Loop walLoop, Loop background, ReplicationSettings settings)
+            throws IOException {
+        return new Host(disk, mesh, walLoop, background, settings);
+    }
+
+    @Override
+    public List<Integer> groupsOnDisk() {
+        return List.copyOf(groupsOnDisk);
+    }
+
+    @Override
+    public synchronized Replica start(
+            int group, List<Integer> founders, boolean mayBeNew, Loop loop, StateMachine machine) {
+        invariant(!running.containsKey(group), "group %s runs once", group);
+        Stored found = stored.remove(group);
+        if (found == null) {
+            found = new Stored(GroupState.NEW, 0, List.of());
+            if (hasDamagedLog && founders.equals(List.of(mesh.self()))) {
+                loop.execute(
+                        () -> guarded.fail(
+                                new IOException(
+                                        "Group " + group + " has no other replica, and its log may be in"
+                                                + " the files that were set aside as damaged. Restore the data folder from a backup, or remove those files.")));
+            }
+        }
+        var log = new GroupLog(wal, group, found.state());
+        var context = new Context(group, settings, loop, mesh, log, guarded, mayBeNew);
+        var replica = new RaftReplica(
+                context,
+                machine,
+                checkpoints.filesOf(group, found.checkpointIndex(), loop),
+                () -> onDiscarded(group, log.state()));
+        if (closed != null) {
+            replica.stop();
+            return replica;
+        }
+        running.put(group, replica);
+        replica.start(new Members(founders, List.of()), found);
+        return replica;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> close() {
+        if (closed == null) {
+            CompletableFuture<?>[] stopped = running.values().stream()
+                    .map(replica -> CompletableFuture.runAsync(replica::stop, replica.loop()))
+                    .toArray(CompletableFuture<?>[]::new);
+            // The last step waits for whatever the background loop was in the middle of.
+            closed = CompletableFuture.allOf(stopped)
+                    .thenCompose(done -> wal.close())
+                    .thenRunAsync(() -> {}, background);
+        }
+        return closed;
+    }
+
+    private synchronized void onDiscarded(int group, GroupState state) {
+        running.remove(group);
+        stored.put(group, new Stored(state, 0, List.of()));
+    }
+
+    private synchronized void onPinning(int group) {
+        RaftReplica replica = running.get(group);
+        if (replica != null) {
+            replica.loop().execute(replica::unpinLog);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package dev.hawser.replication.replica;
+
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.checkpoint.CheckpointFiles;
+import dev.hawser.replication.checkpoint.StoredCheckpoint;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Members;
+import dev.hawser.replication.log.Position;
+import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message;
+import dev.hawser.replication.raft.Raft;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica at work: routes messages and ticks to its parts, and follows up on what each step has changed. */
+final class Participant {
+    private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+
+    private final Context context;
+    private final Applier applier;
+    private final Raft raft;
+    private final Election election;
+    private final Following following;
+    private final Checkpointer checkpointer;
+    private final CheckpointReceiver receiver;
+    private @Nullable Leadership leadership;
+    private long readmitIndex = Long.MAX_VALUE;
+
+    Participant(
+            Context context,
+            StateMachine machine,
+            CheckpointFiles files,
+            CheckpointReceiver receiver,
+            StoredCheckpoint base,
+            List<Entry> entries,
+            Runnable stop) {
+        this.context = context;
+        this.receiver = receiver;
+        applier = new Applier(context, machine, base.header());
+        raft = new Raft(
+                context.self,
+                base.header(),
+                entries,
+                context.log,
+                context.settings,
+                context::awakeMicros,
+                applier::add);
+        election = new Election(context, raft, this::lead);
+        following = new Following(context, raft, election, receiver, stop);
+        checkpointer = new Checkpointer(context, raft.log(), applier, machine, files, base);
+    }
+
+    @Nullable
+    Leadership leadership() {
+        return leadership;
+    }
+
+    Position last() {
+        return raft.log().last();
+    }
+
+    boolean holds(Position position) {
+        return position.index() <= raft.commitIndex()
+                || position.equals(raft.log().positionAt(position.index()));
+    }
+
+    void adopt(StoredCheckpoint checkpoint) {
+        checkpointer.adopt(checkpoint);
+        following.answerOffer(following);
+    }
+
+    /** Takes over from the participant that asked for the checkpoint that this one starts from. */
+    void succeed(Participant earlier) {
+        election.waitForLeader();
+        following.answerOffer(earlier.following);
+    }
+
+    void retire() {
+        endLeadership();
+        election.retire();
+        checkpointer.retire();
+        applier.retire();
+    }
+
+    void unpinLog() {
+        checkpointer.unpinLog();
+    }
+
+    void receive(int from, Envelope envelope) {
+        election.heardFrom(from);
+        Message message = envelope.message();
+        if (message instanceof Message.VoteRequest request) {
+            election.onRequest(from, envelope, request);
+        } else if (message instanceof Message.Vote vote) {
+            election.onVote(from, envelope, vote);
+        } else if (message instanceof Message.Append
+                || message instanceof Message.Beat
+                || message instanceof Message.Offer) {
+            following.receive(from, envelope);
+        } else if (message instanceof Message.TakeOver takeOver) {
+            election.onTakeOver(from, envelope.term(), takeOver);
+        } else if (message instanceof Message.Readmit readmit) {
+            if (readmit.incarnation() == context.incarnation) {
+                readmitIndex = Math.min(readmitIndex, readmit.index());
+            }
+        } else if (message instanceof Message.Fetch fetch) {
+            checkpointer.onFetch(from, fetch);
+        } else if (message instanceof Message.Piece piece) {
+            receiver.onPiece(from, piece);
+        } else if (leadership != null) {
+            leadership.onAnswer(from, envelope);
+        }
+    }
+
+    void tick() {
+        if (leadership != null) {
+            leadership.tick();
+        } else {
+            election.tick();
+        }
+        receiver.tick();
+    }
+
+    void settle() {
+        if (leadership != null && !raft.isLeader()) {
+            LOG.info("Server {} no longer leads group {}", context.self, context.group);
+            endLeadership();
+            election.onStepDown();
+        }
+        context.log.setSoleVoter(raft.members().isSoleVoter(context.self));
+        if (leadership != null) {
+            leadership.flush();
+        }
+        context.log.flush();
+        applier.applySome();
+        if (context.isRejoining() && applier.index() >= readmitIndex) {
+            context.readmit();
+        }
+        if (!context.isStopped()) {
+            checkpointer.writeIfDue();
+        }
+    }
+
+    private void lead(Map<Integer, Long> unanimousIncarnations) {
+        LOG.info("Server {} leads group {} in term {}", context.self, context.group, raft.term());
+        leadership = new Leadership(context, raft, checkpointer, unanimousIncarnations);
+        applier.leadFrom(raft.log().last());
+    }
+
+    private void endLeadership() {
+        if (leadership != null) {
+            leadership.end();
+            leadership = null;
+            applier.follow();
+        }
+    }
+
+    ReplicaStatus status() {
+        Role role;
+        if (context.isStopped()) {
+            role = Role.STOPPED;
+        } else if (applier.isLeading()) {
+            role = Role.LEADER;
+        } else {
+            role = context.isRejoining() ? Role.REJOINING : Role.FOLLOWER;
+        }
+        int leader = context.isStopped() ? 0 : raft.leader();
+        Members members = applier.members();
+        List<Integer> waitingFor = role == Role.REJOINING && leader == 0 ? election.silentVoters() : List.of();
+        return new ReplicaStatus(
+                role, raft.term(), leader, applier.index(), members.voters(), members.learners(), waitingFor);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.hawser.replication.replica;
+
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Operation;
+import dev.hawser.replication.raft.Raft;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/**
+ * A leader's commands on their way into the log. They are cut into entries, and only a window of entries is short of
+ * being committed and synced, so that a large command never holds up the shared disk or a connection for long.
+ */
+final class Proposals {
+    private static final int WINDOW_ENTRY_SIZES = 16;
+
+    private final Raft raft;
+    private final int entryBytes;
+    private final int spareRoom;
+    private final int windowEntries;
+
+    /** The proposer bounds this queue. */
+    private final ArrayDeque<byte[]> commands = new ArrayDeque<>();
+
+    private final ArrayDeque<Entry> window = new ArrayDeque<>();
+    private long windowBytes;
+    private int cutOffset;
+
+    Proposals(Raft raft, ReplicationSettings settings) {
+        this.raft = raft;
+        this.entryBytes = settings.entryBytes();
+        // A full log is emptied by a checkpoint, which needs commits, which may need entries that open new terms.
+        this.spareRoom = settings.checkpointEntries() / 4;
+        this.windowEntries = settings.checkpointEntries() / 4;
+    }
+
+    void add(byte[] command) {
+        commands.add(command);
+    }
+
+    /** Appends as much as the window allows, given the index up to which entries are committed and synced. */
+    void append(long settledIndex) {
+        while (!window.isEmpty() && window.getFirst().index() <= settledIndex) {
+            windowBytes -= window.removeFirst().sizeBytes();
+        }
+        while (!commands.isEmpty()
+                && windowBytes < (long) WINDOW_ENTRY_SIZES * entryBytes
+                && window.size() < windowEntries
+                // A checkpoint has to wait for the end of a command, so a command that has begun may use the spare
+                // room.
+                && raft.log().room() > (cutOffset > 0 ? 0 : spareRoom)) {
+            Entry entry = raft.replicate(nextPart());
+            window.add(entry);
+            windowBytes += entry.sizeBytes();
+        }
+    }
+
+    private Operation.Part nextPart() {
+        byte[] command = commands.getFirst();
+        int start = cutOffset;
+        // Under tiny settings a large command gets larger parts, as all of them have to fit into the spare room.
+int partBytes = Math.max(entryBytes, command.length / (spareRoom / 2) + 1);
+int end = Math.min(command.length, start + partBytes);
+        boolean last = end == command.length;
+        cutOffset = last ? 0 : end;
+        if (last) {
+            commands.removeFirst();
+        }
+        return new Operation.Part(start == 0 && last ? command : Arrays.copyOfRange(command, start, end), last);
+    }
+}

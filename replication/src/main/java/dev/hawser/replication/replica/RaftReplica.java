@@ -1,0 +1,247 @@
+package dev.hawser.replication.replica;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.checkpoint.CheckpointFiles;
+import dev.hawser.replication.checkpoint.CheckpointHeader;
+import dev.hawser.replication.checkpoint.StoredCheckpoint;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Members;
+import dev.hawser.replication.log.Position;
+import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.world.Mailbox;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's life: it restores its checkpoint, takes part in its group through a {@link Participant}, and stops. A
+ * checkpoint from the leader replaces the participant, as if the replica had started from it.
+ */
+final class RaftReplica implements Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+
+    private final Context context;
+    private final StateMachine machine;
+    private final CheckpointFiles files;
+    private final Runnable onDiscarded;
+    private final CheckpointReceiver receiver;
+    private @Nullable Participant participant;
+    private @Nullable Timer ticks;
+    private Members founders = new Members(List.of(), List.of());
+    private Position recoveredLast = Position.START;
+    private boolean discarded;
+
+    RaftReplica(Context context, StateMachine machine, CheckpointFiles files, Runnable onDiscarded) {
+        this.context = context;
+        this.machine = machine;
+        this.files = files;
+        this.onDiscarded = onDiscarded;
+        this.receiver = new CheckpointReceiver(context, files, machine, this::onDownloaded);
+    }
+
+    Loop loop() {
+        return context.loop;
+    }
+
+    void start(Members founders, Host.Stored stored) {
+        this.founders = founders;
+        List<Entry> entries = stored.entries();
+        if (!entries.isEmpty()) {
+            recoveredLast = entries.get(entries.size() - 1).position();
+        }
+        context.afterEachStep(this::settle);
+        context.mesh.open(Mailbox.Kind.RAFT, context.group, context.loop, this::receive);
+        ticks = context.loop.every(context.tickMicros(), () -> context.step(this::tick));
+        if (stored.checkpointIndex() == 0) {
+            context.post(() -> resume(founding(), entries));
+            return;
+        }
+        context.post(() -> restore(stored.checkpointIndex(), entries));
+    }
+
+    private StoredCheckpoint founding() {
+        return new StoredCheckpoint(new CheckpointHeader(context.group, Position.START, 0, founders), 0);
+    }
+
+    private void restore(long index, List<Entry> entries) {
+        StateMachine.Restore restore = machine.restore();
+        files.restore(
+                index,
+                restore,
+                checkpoint -> context.step(() -> {
+                    restore.install(index);
+                    resume(checkpoint, entries);
+                }),
+                damage -> context.step(() -> {
+                    if (mayRebuild(damage)) {
+                        files.setAside();
+                        resume(founding(), entries);
+                    }
+                }));
+    }
+
+    /** Goes on from a restored checkpoint, with those recovered entries that continue it. */
+    private void resume(StoredCheckpoint checkpoint, List<Entry> recovered) {
+        List<Entry> entries = List.of();
+        if (!recovered.isEmpty()) {
+            Entry first = recovered.get(0);
+            if (first.position().equals(checkpoint.header().last())) {
+                entries = recovered.subList(1, recovered.size());
+            } else if (first.index() == checkpoint.index() + 1) {
+                entries = recovered;
+            } else if (first.index() > checkpoint.index()
+                    && !mayRebuild("the entries before " + first.index() + " are missing")) {
+                return;
+            }
+        }
+        participate(checkpoint, entries).tick();
+    }
+
+    private boolean mayRebuild(String damage) {
+        if (context.log.state().soleVoter()) {
+            context.disk.fail(new IOException("The data of group " + context.group + " is damaged (" + damage
+                    + "), and it has no other replica. Restore the data folder from a backup."));
+            stop();
+            return false;
+        }
+        LOG.error(
+                "The data of group {} is damaged ({}). It will be fetched from the other replicas.",
+                context.group,
+                damage);
+        return true;
+    }
+
+    private Participant participate(StoredCheckpoint checkpoint, List<Entry> entries) {
+        if (entries.isEmpty()) {
+            // What the log holds does not lead up to the checkpoint, so the next entry must not be read as following
+            // it.
+            context.log.replaceAll(List.of());
+        }
+        int checkpointTerm = checkpoint.header().last().term();
+        if (context.log.state().term() < checkpointTerm) {
+            context.log.setVote(checkpointTerm, 0);
+        }
+        participant = new Participant(context, machine, files, receiver, checkpoint, entries, this::stop);
+        return participant;
+    }
+
+    private void onDownloaded(StoredCheckpoint checkpoint, StateMachine.Restore restore) {
+        Participant current = Objects.requireNonNull(participant);
+        if (current.holds(checkpoint.header().last())) {
+            // Another leader has sent the entries meanwhile, and some after them may have been acknowledged.
+            current.adopt(checkpoint);
+        } else {
+            current.retire();
+            restore.install(checkpoint.index());
+            participate(checkpoint, List.of()).succeed(current);
+        }
+    }
+
+    private void receive(int from, byte[] bytes) {
+        Envelope envelope = Envelope.decode(bytes);
+        context.step(() -> {
+            if (participant != null && from != context.self && !context.disk.hasFailed()) {
+                participant.receive(from, envelope);
+            }
+        });
+    }
+
+    private void tick() {
+        context.tick();
+        if (context.disk.hasFailed()) {
+            stop();
+        } else if (participant != null) {
+            participant.tick();
+        }
+    }
+
+    private void settle() {
+        if (participant != null) {
+            participant.settle();
+        }
+    }
+
+    void unpinLog() {
+        context.step(() -> {
+            if (participant != null) {
+                participant.unpinLog();
+            }
+        });
+    }
+
+    @Override
+    public void propose(byte[] command) {
+        if (command.length > MAX_COMMAND_BYTES) {
+            throw new IllegalArgumentException("a command of " + command.length + " bytes is too large");
+        }
+        asLeader(leadership -> leadership.propose(command));
+    }
+
+    @Override
+    public void handOver(int server) {
+        asLeader(leadership -> leadership.handOver(server));
+    }
+
+    @Override
+    public void moveTowards(List<Integer> voters) {
+        asLeader(leadership -> leadership.moveTowards(voters));
+    }
+
+    private void asLeader(Consumer<Leadership> order) {
+        Leadership leadership = participant == null || context.isStopped() ? null : participant.leadership();
+        if (leadership != null) {
+            order.accept(leadership);
+            leadership.flush();
+        }
+    }
+
+    @Override
+    public void forceRejoin() {
+        LOG.warn("Group {} votes again on an operator's order, without proof that it lost nothing.", context.group);
+        context.force();
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        if (participant != null) {
+            return participant.status();
+        }
+        Role role = context.isStopped() ? Role.STOPPED : Role.REJOINING;
+        return new ReplicaStatus(role, context.log.state().term(), 0, 0, founders.voters(), List.of(), List.of());
+    }
+
+    @Override
+    public void discard() {
+        if (!discarded) {
+            discarded = true;
+            stop();
+            context.log.discard(participant == null ? recoveredLast : participant.last());
+            files.delete();
+            onDiscarded.run();
+        }
+    }
+
+    void stop() {
+        if (context.isStopped()) {
+            return;
+        }
+        context.stop();
+        files.close();
+        if (ticks != null) {
+            ticks.cancel();
+            context.mesh.close(Mailbox.Kind.RAFT, context.group);
+        }
+        if (participant != null) {
+            participant.retire();
+        }
+    }
+}

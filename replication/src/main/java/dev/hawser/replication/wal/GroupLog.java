@@ -1,0 +1,108 @@
+package dev.hawser.replication.wal;
+
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * One replica's view of the write-ahead log. It gathers the changes of one step into one record, and never waits for
+ * the disk. Belongs to the replica's loop.
+ */
+public final class GroupLog {
+    private static final int MAX_HELD_MESSAGES = 256;
+
+    private final WriteAheadLog wal;
+    private final int group;
+    private final AtomicInteger heldMessages = new AtomicInteger();
+    private GroupState state;
+    private long truncateFrom = LogRecord.KEEP_ALL;
+    private List<Entry> entries = new ArrayList<>();
+    private boolean changed;
+
+    public GroupLog(WriteAheadLog wal, int group, GroupState recovered) {
+        this.wal = wal;
+        this.group = group;
+        this.state =
+                new GroupState(recovered.term(), recovered.votedFor(), recovered.soleVoter(), false, recovered.floor());
+    }
+
+    public GroupState state() {
+        return state;
+    }
+
+    public void setVote(int term, int votedFor) {
+        state = new GroupState(term, votedFor, state.soleVoter(), false, state.floor());
+        changed = true;
+    }
+
+    public void setSoleVoter(boolean soleVoter) {
+        if (soleVoter != state.soleVoter()) {
+            state = new GroupState(state.term(), state.votedFor(), soleVoter, false, state.floor());
+            changed = true;
+        }
+    }
+
+    public void append(Entry entry) {
+        entries.add(entry);
+        changed = true;
+    }
+
+    public void truncateFrom(long index) {
+        entries.removeIf(entry -> entry.index() >= index);
+        truncateFrom = truncateFrom == LogRecord.KEEP_ALL ? index : Math.min(truncateFrom, index);
+        changed = true;
+    }
+
+    /** Replaces all entries, in one step, with these, which follow the checkpoint. */
+    public void replaceAll(List<Entry> replacement) {
+        truncateFrom(1);
+        entries.addAll(replacement);
+    }
+
+    /** Drops all entries, and notes that the replica has left. */
+    public void discard(Position last) {
+        state = new GroupState(
+                state.term(), state.votedFor(), false, true, last.isBefore(state.floor()) ? state.floor() : last);
+        truncateFrom(1);
+        release(0, 0);
+    }
+
+    /** Says that a durable checkpoint covers the entries up to the index, and how much log is normal for this group. */
+    public void release(long index, long allowanceBytes) {
+        flush();
+        wal.release(group, index, allowanceBytes);
+    }
+
+    /** Starts writing the changes so far. */
+    public void flush() {
+        if (changed) {
+            wal.submit(takeRecord(), null);
+        }
+    }
+
+    /** Runs the task on the log's own loop once the changes so far are durable. If the disk fails, it never runs. */
+    public void whenSynced(Runnable task) {
+        wal.submit(changed ? takeRecord() : null, task);
+    }
+
+    /** Is {@link #whenSynced} for sending a message, which is dropped if too many already wait for a slow disk. */
+    public void sendWhenSynced(Runnable send) {
+        if (heldMessages.get() < MAX_HELD_MESSAGES) {
+            heldMessages.incrementAndGet();
+            whenSynced(() -> {
+                heldMessages.decrementAndGet();
+                send.run();
+            });
+        }
+    }
+
+    private LogRecord takeRecord() {
+        var record = new LogRecord(group, state, truncateFrom, entries);
+        truncateFrom = LogRecord.KEEP_ALL;
+        entries = new ArrayList<>();
+        changed = false;
+        return record;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.hawser.replication.wal;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Position;
+
+/**
+ * What a replica must remember beside its entries.
+ *
+ * @param votedFor whom it voted for in the term, or 0
+ * @param soleVoter whether no other server is sure to have the log, so that damage cannot be repaired
+ * @param discarded whether the replica has left this server
+ * @param floor where its log ended when it was last discarded. It never backs a log that ends earlier, or servers that
+ *     left a group and were started afresh could revive it as it was before they left.
+ */
+public record GroupState(int term, int votedFor, boolean soleVoter, boolean discarded, Position floor) {
+    public static final GroupState NEW = new GroupState(0, 0, false, false, Position.START);
+
+    void write(ByteWriter out) {
+        floor.write(out.writeVarint(term)
+                .writeVarint(votedFor)
+                .writeBoolean(soleVoter)
+                .writeBoolean(discarded));
+    }
+
+    static GroupState read(ByteReader in) {
+        return new GroupState(in.readInt(), in.readInt(), in.readBoolean(), in.readBoolean(), Position.read(in));
+    }
+}

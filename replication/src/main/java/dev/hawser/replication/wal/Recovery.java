@@ -1,0 +1,192 @@
+package dev.hawser.replication.wal;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the log when a server starts.
+ *
+ * <p>A frame is written only after the one before it was synced. So a bad frame with no intact one after it is a torn
+ * tail, which was never acknowledged, and one with an intact frame after it is damage. The frames before damage are the
+ * log as it once was, and replicas recover from that as from any old disk.
+ */
+public final class Recovery {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+    private final Disk disk;
+    private final Map<Integer, Long> checkpointIndexes;
+    private final Segments segments = new Segments();
+    private final Map<Integer, List<Entry>> entries = new TreeMap<>();
+
+    /** The newest states seen, even beyond damage. */
+    private final Map<Integer, GroupState> lastStates = new TreeMap<>();
+
+    private long lastSequence;
+    private int intactEnd;
+    private boolean damaged;
+
+    private Recovery(Disk disk, Map<Integer, Long> checkpointIndexes) {
+        this.disk = disk;
+        this.checkpointIndexes = checkpointIndexes;
+    }
+
+    /** Reads the log, leaving out each group's entries before its checkpoint, and readies it for writing. */
+    public static Recovery read(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
+        var recovery = new Recovery(disk, checkpointIndexes);
+        List<Long> numbers = Segments.numbersOn(disk);
+        for (long number : numbers) {
+            recovery.readSegment(number, number == numbers.get(0));
+        }
+        // Only the very first segment can be torn with nothing before it.
+        recovery.damaged |= recovery.lastSequence == 0 && numbers.stream().anyMatch(number -> number > 1);
+        recovery.tidy(numbers);
+        return recovery;
+    }
+
+    public Map<Integer, GroupState> states() {
+        return segments.states();
+    }
+
+    /** Hands over a group's entries, which are consecutive. */
+    public List<Entry> takeEntries(int group) {
+        List<Entry> taken = entries.remove(group);
+        return taken == null ? List.of() : taken;
+    }
+
+    Segments segments() {
+        return segments;
+    }
+
+    long lastSequence() {
+        return lastSequence;
+    }
+
+    private void readSegment(long number, boolean isOldest) throws IOException {
+        byte[] file = readFile(number);
+        int offset = 0;
+        for (Frame frame = Frame.find(file, number, 0); frame != null; frame = Frame.find(file, number, offset)) {
+            List<LogRecord> records = decode(frame, number);
+            records.forEach(record -> lastStates.put(record.group(), record.state()));
+            boolean follows = lastSequence == 0 ? isOldest : frame.sequence() == lastSequence + 1;
+            damaged |= !follows || frame.offset() != offset;
+            if (!damaged) {
+                if (offset == 0) {
+                    segments.begin(number);
+                }
+                segments.add(records, frame.end() - offset);
+                for (LogRecord record : records) {
+                    replay(record);
+                }
+                lastSequence = frame.sequence();
+                intactEnd = frame.end();
+            }
+            offset = frame.end();
+        }
+    }
+
+    private byte[] readFile(long number) throws IOException {
+        try (Disk.File file = disk.open(Segments.name(number))) {
+            // A killed process leaves writes that can be read but are not durable yet.
+            file.sync();
+            byte[] bytes = new byte[Math.toIntExact(file.size())];
+            file.read(0, ByteBuffer.wrap(bytes));
+            return bytes;
+        }
+    }
+
+    private static List<LogRecord> decode(Frame frame, long number) throws IOException {
+        if (frame.version() != Frame.VERSION) {
+            throw new IOException(Segments.name(number) + " has format version " + frame.version()
+                    + ", which this release of Hawser cannot read.");
+        }
+        try {
+            List<LogRecord> records = new ArrayList<>();
+            for (ByteReader in = frame.payload().reader(); in.hasMore(); ) {
+                records.add(LogRecord.read(in));
+            }
+            return records;
+        } catch (MalformedException e) {
+            throw new IOException(Segments.name(number) + " holds a record that makes no sense: " + e.getMessage(), e);
+        }
+    }
+
+    private void replay(LogRecord record) throws IOException {
+        List<Entry> log = entries.computeIfAbsent(record.group(), group -> new ArrayList<>());
+        if (record.truncateFrom() != LogRecord.KEEP_ALL) {
+            while (!log.isEmpty() && log.get(log.size() - 1).index() >= record.truncateFrom()) {
+                log.remove(log.size() - 1);
+            }
+        }
+        long checkpointIndex = checkpointIndexes.getOrDefault(record.group(), 0L);
+        for (Entry entry : record.entries()) {
+            if (!log.isEmpty() && entry.index() != log.get(log.size() - 1).index() + 1) {
+                throw new IOException("The log of group " + record.group() + " skips to index " + entry.index());
+            }
+            if (entry.index() >= checkpointIndex) {
+                log.add(entry);
+            }
+        }
+    }
+
+    private void tidy(List<Long> numbers) throws IOException {
+        long lastIntact = segments.newestNumber();
+        if (damaged) {
+            refuseIfIrreplaceable();
+            LOG.error(
+                    "The write-ahead log is damaged after byte {} of {}. The rest is set aside in *{} files, and"
+                            + " will be fetched from the other replicas.",
+                    intactEnd,
+                    Segments.name(lastIntact),
+                    GuardedDisk.DAMAGED_SUFFIX);
+            if (lastIntact > 0) {
+                setTailAside(lastIntact);
+            }
+        }
+        for (long number : numbers) {
+            String name = Segments.name(number);
+            if (number > lastIntact && damaged) {
+                disk.rename(name, name + GuardedDisk.DAMAGED_SUFFIX);
+            } else if (number > lastIntact) {
+                disk.delete(name);
+            }
+        }
+        for (String name : disk.list()) {
+            if (name.startsWith(SpareFiles.PREFIX)) {
+                disk.delete(name);
+            }
+        }
+        disk.syncFolder();
+    }
+
+    private void refuseIfIrreplaceable() throws IOException {
+        for (Map.Entry<Integer, GroupState> group : lastStates.entrySet()) {
+            if (group.getValue().soleVoter()) {
+                throw new IOException("The write-ahead log is damaged after byte " + intactEnd + " of "
+                        + Segments.name(segments.newestNumber()) + ", and group " + group.getKey()
+                        + " has no other replica. The log was left as it is. Restore the data folder from a backup.");
+            }
+        }
+    }
+
+    private void setTailAside(long number) throws IOException {
+        byte[] bytes = readFile(number);
+        try (Disk.File copy = disk.open(Segments.name(number) + GuardedDisk.DAMAGED_SUFFIX);
+                Disk.File original = disk.open(Segments.name(number))) {
+            copy.write(0, ByteBuffer.wrap(bytes));
+            copy.sync();
+            disk.syncFolder();
+            original.truncate(intactEnd);
+            original.sync();
+        }
+    }
+}

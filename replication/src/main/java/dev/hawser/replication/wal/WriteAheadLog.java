@@ -1,0 +1,223 @@
+package dev.hawser.replication.wal;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the changes of all groups to one series of files. Whatever arrives during an fsync shares the next one.
+ * Replicas use it through a {@link GroupLog}, which also bounds what each has waiting here.
+ */
+public final class WriteAheadLog {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+    private static final long SEAL_DELAY_MICROS = Micros.ofMillis(250);
+
+    /** The log may exceed the groups' allowances by this many times the smallest log that is worth a checkpoint. */
+    private static final int SLACK_FACTOR = 8;
+
+    private final GuardedDisk guarded;
+    private final Loop loop;
+    private final ReplicationSettings settings;
+    private final IntConsumer onPinning;
+    private final Segments segments;
+    private final SpareFiles spares;
+
+    // Shared with the replicas' loops, under this object's lock.
+    private final ArrayDeque<Write> waiting = new ArrayDeque<>();
+    private boolean flushPosted;
+
+    private Disk.@Nullable File file;
+    private boolean preallocated;
+    private long offset;
+    private long sequence;
+    private boolean sealPlanned;
+    private boolean closed;
+
+    private record Write(
+            @Nullable LogRecord record, @Nullable Runnable whenSynced) {}
+
+    /** Continues a recovered log. The listener hears, on the log's loop, of groups that keep old segments alive. */
+    public WriteAheadLog(
+            Recovery recovered,
+            GuardedDisk guarded,
+            Loop loop,
+            Loop background,
+            ReplicationSettings settings,
+            IntConsumer onPinning) {
+        this.guarded = guarded;
+        this.loop = loop;
+        this.settings = settings;
+        this.onPinning = onPinning;
+        this.segments = recovered.segments();
+        this.sequence = recovered.lastSequence();
+        this.spares = new SpareFiles(guarded, background, settings.segmentBytes());
+    }
+
+    /** Queues a record. The task runs on the log's loop once it, and all before it, are durable. */
+    synchronized void submit(@Nullable LogRecord record, @Nullable Runnable whenSynced) {
+        waiting.add(new Write(record, whenSynced));
+        postFlush();
+    }
+
+    /** See {@link Segments#release}. It takes effect after the records that were submitted before. */
+    void release(int group, long index, long allowanceBytes) {
+        submit(null, () -> {
+            segments.release(group, index, allowanceBytes);
+            segments.takeUnneeded().forEach(spares::retire);
+        });
+    }
+
+    /** Writes what is waiting, and closes the file. Any thread may call it. */
+    public CompletableFuture<Void> close() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    while (hasWaiting()) {
+                        flush();
+                    }
+                    if (sealPlanned && !closed) {
+                        guarded.attempt(disk -> writeFrame(disk, List.of()));
+                    }
+                    closed = true;
+                    spares.close();
+                    try {
+                        closeFile();
+                    } catch (IOException e) {
+                        LOG.warn("Could not close the write-ahead log", e);
+                    }
+                },
+                loop);
+    }
+
+    private synchronized boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    private synchronized void postFlush() {
+        if (!flushPosted && !waiting.isEmpty()) {
+            flushPosted = true;
+            loop.execute(this::flush);
+        }
+    }
+
+    private synchronized void takeBatch(List<LogRecord> records, List<Runnable> tasks) {
+        long bytes = 0;
+        while (bytes < MAX_BATCH_BYTES && !waiting.isEmpty()) {
+            Write write = waiting.remove();
+            if (write.record() != null) {
+                records.add(write.record());
+                bytes += Entry.sizeBytes(write.record().entries());
+            }
+            if (write.whenSynced() != null) {
+                tasks.add(write.whenSynced());
+            }
+        }
+        flushPosted = false;
+        postFlush();
+    }
+
+    private void flush() {
+        List<LogRecord> records = new ArrayList<>();
+        List<Runnable> tasks = new ArrayList<>();
+        takeBatch(records, tasks);
+        if (closed) {
+            return;
+        }
+        guarded.attempt(disk -> {
+            if (!records.isEmpty()) {
+                writeFrame(disk, records);
+                planSeal();
+            }
+            tasks.forEach(Runnable::run);
+        });
+    }
+
+    /** Follows the last frame of a burst with an empty one, or damage to it would pass for a torn tail. */
+    private void planSeal() {
+        if (sealPlanned) {
+            return;
+        }
+        sealPlanned = true;
+        long lastSequence = sequence;
+        loop.schedule(SEAL_DELAY_MICROS, () -> {
+            sealPlanned = false;
+            if (sequence != lastSequence) {
+                planSeal();
+            } else if (!closed) {
+                guarded.attempt(disk -> writeFrame(disk, List.of()));
+            }
+        });
+    }
+
+    private void writeFrame(Disk disk, List<LogRecord> records) throws IOException {
+        Slice bytes = encode(records);
+        Disk.File current = file;
+        if (current != null
+                && offset + bytes.length() <= settings.segmentBytes()
+                && (preallocated || !spares.hasOne())) {
+            append(current, bytes, records);
+            return;
+        }
+        // A segment opens with every group's state, so that no older one is needed for a term or a vote.
+        List<LogRecord> opening = new ArrayList<>();
+        segments.states()
+                .forEach((group, state) -> opening.add(new LogRecord(group, state, LogRecord.KEEP_ALL, List.of())));
+        opening.addAll(records);
+        append(beginSegment(disk), encode(opening), records);
+        segments.takeUnneeded().forEach(spares::retire);
+        segments.groupsPinning(SLACK_FACTOR * settings.checkpointLogBytes()).forEach(onPinning::accept);
+    }
+
+    private static Slice encode(List<LogRecord> records) {
+        long estimate = Frame.HEADER_BYTES;
+        for (LogRecord record : records) {
+            estimate += 32 + Entry.sizeBytes(record.entries());
+        }
+        var out = new ByteWriter(Math.toIntExact(estimate)).writeRaw(new byte[Frame.HEADER_BYTES]);
+        records.forEach(record -> record.write(out));
+        return out.toSlice();
+    }
+
+    private void append(Disk.File to, Slice bytes, List<LogRecord> records) throws IOException {
+        to.write(offset, Frame.seal(bytes, segments.newestNumber(), offset, ++sequence));
+        to.sync();
+        offset += bytes.length();
+        segments.add(records, bytes.length());
+    }
+
+    private Disk.File beginSegment(Disk disk) throws IOException {
+        closeFile();
+        long number = segments.newestNumber() + 1;
+        String spare = spares.take();
+        if (spare != null) {
+            disk.rename(spare, Segments.name(number));
+        }
+        Disk.File opened = disk.open(Segments.name(number));
+        file = opened;
+        disk.syncFolder();
+        preallocated = spare != null;
+        offset = 0;
+        segments.begin(number);
+        return opened;
+    }
+
+    private void closeFile() throws IOException {
+        if (file != null) {
+            file.close();
+            file = null;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package dev.hawser.replication.world;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A folder of the real file system, which only one server at a time may use. Any thread may call it. */
+public final class FileDisk implements Disk, Closeable {
+    private static final String LOCK_NAME = "lock";
+
+    /** The JDK keeps, for each thread, a native buffer as large as the largest transfer that it has made. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    /** The folders that this process holds. Merely trying a lock again would release it when the try is closed. */
+    private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
+
+    private final Path folder;
+    private final FileChannel lock;
+
+    private FileDisk(Path folder, FileChannel lock) {
+        this.folder = folder;
+        this.lock = lock;
+    }
+
+    /** Creates the folder if it is missing, and locks it until {@link #close} or the end of the process. */
+    public static FileDisk lock(Path folder) throws IOException {
+        create(folder.toAbsolutePath());
+        Path real = folder.toRealPath();
+        if (!LOCKED.add(real)) {
+            throw inUse(real);
+        }
+        try {
+            return new FileDisk(real, takeLock(real));
+        } catch (IOException e) {
+            LOCKED.remove(real);
+            throw e;
+        }
+    }
+
+    private static void create(Path folder) throws IOException {
+        Path parent = folder.getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            create(parent);
+            Files.createDirectories(folder);
+            sync(parent);
+        }
+    }
+
+    private static FileChannel takeLock(Path folder) throws IOException {
+        var channel = FileChannel.open(folder.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw inUse(folder);
+        }
+        return channel;
+    }
+
+    private static IOException inUse(Path folder) {
+        return new IOException("The data folder " + folder
+                + " is in use by another Hawser server. Stop that server, or give this one a folder of its own.");
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (var channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> paths = Files.list(folder)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(path -> path.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_NAME))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public File open(String name) throws IOException {
+        return new OpenFile(FileChannel.open(
+                folder.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(folder.resolve(name));
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        sync(folder);
+    }
+
+    /** Releases the folder. */
+    @Override
+    public void close() throws IOException {
+        if (lock.isOpen()) {
+            lock.close();
+            LOCKED.remove(folder);
+        }
+    }
+
+    private record OpenFile(FileChannel channel) implements File {
+        @Override
+        public long size() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long position, ByteBuffer into) throws IOException {
+            long next = position;
+            while (into.hasRemaining()) {
+                int count = channel.read(nextTransfer(into), next);
+                if (count < 0) {
+                    throw new EOFException("the file ends at " + next);
+                }
+                into.position(into.position() + count);
+                next += count;
+            }
+        }
+
+        @Override
+        public void write(long position, ByteBuffer from) throws IOException {
+            long next = position;
+            while (from.hasRemaining()) {
+                int count = channel.write(nextTransfer(from), next);
+                from.position(from.position() + count);
+                next += count;
+            }
+        }
+
+        private static ByteBuffer nextTransfer(ByteBuffer buffer) {
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package dev.hawser.replication;
+
+import java.util.List;
+import java.util.Optional;
+import dev.hawser.replication.harness.Storm;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+
+/** Set {@code -Dstorm.first} and {@code -Dstorm.seeds} for a longer hunt, or to replay one seed. */
+class StormTest {
+    @Test
+    void noConfirmedCommandIsLostAndEveryGroupRecovers() {
+        long first = Long.getLong("storm.first", 0);
+        List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))
+                .parallel()
+                .mapToObj(StormTest::failureOf)
+                .flatMap(Optional::stream)
+                .toList();
+
+        if (!failures.isEmpty()) {
+            var summary = new AssertionError(failures.size() + " seeds failed");
+            failures.stream().limit(5).forEach(summary::addSuppressed);
+            throw summary;
+        }
+    }
+
+    @Test
+    void aSeedRunsTheSameWayTwice() {
+        for (long seed = 0; seed < 5; seed++) {
+            assertThat(new Storm(seed).run()).isEqualTo(new Storm(seed).run());
+        }
+    }
+
+    private static Optional<AssertionError> failureOf(long seed) {
+        try {
+            new Storm(seed).run();
+            return Optional.empty();
+        } catch (RuntimeException | AssertionError e) {
+            return Optional.of(new AssertionError("seed " + seed + " failed", e));
+        }
+    }
+}

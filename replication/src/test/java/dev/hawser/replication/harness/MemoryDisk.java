@@ -1,0 +1,176 @@
+package dev.hawser.replication.harness;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+
+import java.io.EOFException;
+
+/** A disk that keeps only a random part of what was not synced when it crashes. */
+public final class MemoryDisk implements Disk {
+    private Map<String, Content> files = new TreeMap<>();
+    private Map<String, Content> durableFiles = new TreeMap<>();
+    private int stepsUntilCut = -1;
+    private Runnable onCut = () -> {};
+    private boolean failing;
+
+    /** Ends the task that was using the disk when the power went. */
+    public static final class PowerCut extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private static final class Content {
+        byte[] bytes = new byte[0];
+        byte[] durable = bytes;
+    }
+
+    /** Cuts the power in the middle of some later piece of work. */
+    public void cutPowerAfter(int steps, Runnable onCut) {
+        this.stepsUntilCut = steps;
+        this.onCut = onCut;
+    }
+
+    /** Makes every write and sync fail, or work again. */
+    public void setFailing(boolean failing) {
+        this.failing = failing;
+    }
+
+    public void crash(Random random) {
+        stepsUntilCut = -1;
+        files = random.nextBoolean() ? files : new TreeMap<>(durableFiles);
+        durableFiles = new TreeMap<>(files);
+        for (Content content : files.values()) {
+            byte[] kept = Arrays.copyOf(content.durable, random.nextBoolean() ? content.durable.length : content.bytes.length);
+            double keptShare = random.nextInt(3) / 2.0;
+            for (int at = 0, end = Math.min(kept.length, content.bytes.length); at < end; at += 64) {
+                if (random.nextDouble() < keptShare) {
+                    System.arraycopy(content.bytes, at, kept, at, Math.min(64, end - at));
+                }
+            }
+            content.bytes = kept;
+            content.durable = kept.clone();
+        }
+    }
+
+    /** Returns a backup of what is durable. */
+    public MemoryDisk copy() {
+        var copy = new MemoryDisk();
+        durableFiles.forEach((name, content) -> copy.put(name, content.durable));
+        return copy;
+    }
+
+    public void put(String name, byte[] bytes) {
+        var content = new Content();
+        content.bytes = bytes.clone();
+        content.durable = bytes.clone();
+        files.put(name, content);
+        durableFiles.put(name, content);
+    }
+
+    public byte[] get(String name) {
+        return Objects.requireNonNull(files.get(name)).bytes.clone();
+    }
+
+    public void flipBit(String name, int offset) {
+        Content content = Objects.requireNonNull(files.get(name));
+        content.bytes[offset] ^= 4;
+        content.durable = content.bytes.clone();
+    }
+
+    public List<String> namesLike(String pattern) {
+        return list().stream().filter(name -> name.matches(pattern)).toList();
+    }
+
+    public long sizeBytes() {
+        return files.values().stream().mapToLong(content -> content.bytes.length).sum();
+    }
+
+    @Override
+    public List<String> list() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public File open(String name) {
+        return new OpenFile(files.computeIfAbsent(name, missing -> new Content()));
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        step();
+        files.put(to, Objects.requireNonNull(files.remove(from), from));
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        step();
+        files.remove(name);
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        step();
+        durableFiles = new TreeMap<>(files);
+    }
+
+    private void step() throws IOException {
+        if (failing) {
+            throw new IOException("No space left on device");
+        }
+        if (stepsUntilCut >= 0 && stepsUntilCut-- == 0) {
+            onCut.run();
+            throw new PowerCut();
+        }
+    }
+
+    private final class OpenFile implements File {
+        private final Content content;
+
+        OpenFile(Content content) {
+            this.content = content;
+        }
+
+        @Override
+        public long size() {
+            return content.bytes.length;
+        }
+
+        @Override
+        public void read(long position, ByteBuffer into) throws IOException {
+            if (position + into.remaining() > size()) {
+                throw new EOFException();
+            }
+            into.put(content.bytes, (int) position, into.remaining());
+        }
+
+        @Override
+        public void write(long position, ByteBuffer from) throws IOException {
+            step();
+            if (position + from.remaining() > size()) {
+                content.bytes = Arrays.copyOf(content.bytes, (int) position + from.remaining());
+            }
+            from.get(content.bytes, (int) position, from.remaining());
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            step();
+            content.bytes = Arrays.copyOf(content.bytes, (int) Math.min(size, size()));
+        }
+
+        @Override
+        public void sync() throws IOException {
+            step();
+            content.durable = content.bytes.clone();
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,139 @@
+package dev.hawser.replication.harness;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaHost;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.Replication;
+
+import java.io.UncheckedIOException;
+
+/** A simulated server, with a replica of each of the cluster's groups. */
+public final class Node {
+    private final int id;
+    private final Cluster cluster;
+    private final List<Replica> replicas = new ArrayList<>();
+    private final List<Ledger> ledgers = new ArrayList<>();
+    private final List<Throwable> diskFailures = new ArrayList<>();
+    private MemoryDisk disk = new MemoryDisk();
+    private FakeLoop loop;
+    private FakeLoop walLoop;
+    private FakeLoop backgroundLoop;
+    private @Nullable ReplicaHost host;
+
+    Node(int id, Cluster cluster) {
+        this.id = id;
+        this.cluster = cluster;
+        loop = walLoop = backgroundLoop = new FakeLoop(cluster.scheduler());
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public boolean isUp() {
+        return host != null;
+    }
+
+    public MemoryDisk disk() {
+        return disk;
+    }
+
+    public FakeLoop loop() {
+        return loop;
+    }
+
+    public FakeLoop walLoop() {
+        return walLoop;
+    }
+
+    public FakeLoop backgroundLoop() {
+        return backgroundLoop;
+    }
+
+    public ReplicaHost host() {
+        return Objects.requireNonNull(host);
+    }
+
+    public List<Throwable> diskFailures() {
+        return diskFailures;
+    }
+
+    public Replica replica(int group) {
+        return replicas.get(group);
+    }
+
+    public Replica replica() {
+        return replica(0);
+    }
+
+    public Ledger ledger(int group) {
+        return ledgers.get(group);
+    }
+
+    public Ledger ledger() {
+        return ledger(0);
+    }
+
+    public ReplicaStatus status() {
+        return replica().status();
+    }
+
+    public void start() {
+        loop = new FakeLoop(cluster.scheduler());
+        walLoop = new FakeLoop(cluster.scheduler());
+        walLoop.delayEachTask(300);
+        backgroundLoop = new FakeLoop(cluster.scheduler());
+        backgroundLoop.delayEachTask(300);
+        try {
+            host = Replication.open(disk, cluster.network().meshOf(id), walLoop, backgroundLoop, cluster.settings(), diskFailures::add);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        replicas.clear();
+        ledgers.clear();
+        for (int group = 0; group < cluster.groups(); group++) {
+            ledgers.add(new Ledger(id, cluster.history(group)));
+            replicas.add(startReplica(group));
+        }
+    }
+
+    /** Discards a replica, and starts an empty one that waits to be added again. */
+    public void discardAndStartAfresh(int group) {
+        replica(group).discard();
+        ledgers.set(group, new Ledger(id, cluster.history(group)));
+        replicas.set(group, startReplica(group));
+    }
+
+    public void crash() {
+        host = null;
+        List.of(loop, walLoop, backgroundLoop).forEach(FakeLoop::kill);
+        disk.crash(cluster.scheduler().random());
+    }
+
+    public void restart() {
+        crash();
+        start();
+    }
+
+    public void restartWith(MemoryDisk replacement) {
+        crash();
+        disk = replacement;
+        start();
+    }
+
+    public void propose(int group, int sizeBytes) {
+        byte[] command = new byte[sizeBytes];
+        cluster.scheduler().random().nextBytes(command);
+        ledger(group).expect(command);
+        replica(group).propose(command);
+    }
+
+    private Replica startReplica(int group) {
+        return host().start(group, cluster.founders(group), cluster.history(group).size() == 0, loop, ledger(group));
+    }
+}

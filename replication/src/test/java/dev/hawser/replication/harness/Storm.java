@@ -1,0 +1,170 @@
+package dev.hawser.replication.harness;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.ReplicationSettings;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * One seeded run of random faults under load, followed by healing and a demand for progress. {@link History} checks
+ * safety throughout. Disks are lost only within the promise: fewer than half of a group's voters at a time, until
+ * they have rejoined.
+ */
+public final class Storm {
+    private static final int FAULTS = 40;
+
+    private final Cluster cluster;
+    private final Random random;
+    private final int replicas;
+    private final Map<Integer, MemoryDisk> backups = new TreeMap<>();
+    private final Set<Integer> forgetful = new TreeSet<>();
+    private final Map<Integer, List<Integer>> wantedVoters = new TreeMap<>();
+    private final boolean moves;
+    private final boolean losesDisks;
+    private boolean loaded = true;
+
+    public Storm(long seed) {
+        random = new Random(new SplittableRandom(seed).split().nextLong());
+        replicas = List.of(1, 3, 3, 3, 5, 5).get(random.nextInt(6));
+        moves = random.nextInt(3) == 0;
+        losesDisks = replicas > 1;
+        var settings = ReplicationSettings.tiny()
+                .withSizes(1024 << random.nextInt(4), 128 << random.nextInt(4))
+                .withCheckpointsAfter(2048L << random.nextInt(6), 40 << random.nextInt(4));
+        cluster = new Cluster(seed, replicas + (moves ? 2 : 0), replicas, 1 + random.nextInt(2), settings);
+    }
+
+    /** Returns a summary that differs if two runs did. */
+    public String run() {
+        cluster.nodes().forEach(Node::start);
+        load();
+        for (int i = 0; i < FAULTS; i++) {
+            strike(cluster.nodes().get(random.nextInt(cluster.nodes().size())));
+            cluster.scheduler().runFor(random.nextLong(1L << (12 + random.nextInt(10))));
+        }
+        heal();
+        loaded = false;
+        for (int group = 0; group < cluster.groups(); group++) {
+            demandProgress(group);
+        }
+        return cluster.committed() + " commands by " + cluster.scheduler().nowMicros();
+    }
+
+    private void load() {
+        for (Node node : cluster.nodes()) {
+            for (int group = 0; group < cluster.groups() && node.isUp(); group++) {
+                work(node, group);
+            }
+        }
+        if (loaded) {
+            cluster.scheduler().after(random.nextLong(1L << (10 + random.nextInt(8))), this::load);
+        }
+    }
+
+    private void work(Node node, int group) {
+        node.loop().execute(() -> {
+            if (node.ledger(group).isLeading() && node.ledger(group).inFlight() < 4) {
+                node.propose(group, random.nextInt(20) == 0 ? random.nextInt(5_000) : 8 + random.nextInt(100));
+            }
+            List<Integer> wanted = wantedVoters.get(group);
+            if (wanted != null) {
+                node.replica(group).moveTowards(wanted);
+            }
+        });
+    }
+
+    private void strike(Node node) {
+        int group = random.nextInt(cluster.groups());
+        int other = 1 + random.nextInt(cluster.nodes().size());
+        switch (random.nextInt(18)) {
+            case 0 -> node.crash();
+            case 1 -> node.restart();
+            case 2 -> cluster.leader(group).ifPresent(Node::restart);
+            case 3 -> node.disk().cutPowerAfter(random.nextInt(40), node::crash);
+            case 4 -> cluster.network().isolate(cluster.leader(group).orElse(node).id());
+            case 5 -> cluster.network().drop(packet -> packet.from() == node.id() && packet.to() == other);
+            case 6 -> partition();
+            case 7 -> cluster.network().setTrouble(random.nextDouble(0.3));
+            case 8 -> node.loop().pauseFor(random.nextLong(1_500_000));
+            case 9 -> (random.nextBoolean() ? node.walLoop() : node.backgroundLoop()).pauseFor(random.nextLong(1_500_000));
+            case 10 -> backups.put(node.id(), node.disk().copy());
+            case 11, 12 -> loseDisk(random.nextBoolean() ? node : cluster.leader(group).orElse(node));
+            case 13 -> cluster.leader(group).ifPresent(leader -> leader.replica(group).handOver(other));
+            case 14 -> move(group);
+            case 15 -> cluster.nodes().stream().filter(any -> random.nextInt(4) > 0).forEach(Node::restart);
+            default -> heal();
+        }
+        cluster.nodes().stream().filter(any -> !any.isUp() && random.nextInt(3) == 0).forEach(Node::restart);
+    }
+
+    private void partition() {
+        int side = random.nextInt();
+        cluster.network().drop(packet -> (side >> packet.from() & 1) != (side >> packet.to() & 1));
+    }
+
+    private void move(int group) {
+        if (moves) {
+            List<Integer> servers = new ArrayList<>(cluster.nodes().stream().map(Node::id).toList());
+            Collections.shuffle(servers, random);
+            int size = replicas == 1 ? 1 + 2 * random.nextInt(2) : replicas;
+            wantedVoters.put(group, List.copyOf(servers.subList(0, size)));
+        }
+    }
+
+    private void loseDisk(Node node) {
+        forgetful.removeIf(server -> hasRejoined(cluster.node(server)));
+        forgetful.remove(node.id());
+        if (!losesDisks || forgetful.size() >= replicas / 2) {
+            return;
+        }
+        forgetful.add(node.id());
+        List<String> files = node.disk().namesLike("wal-\\d+|.*checkpoint");
+        if (random.nextInt(3) == 0 && !files.isEmpty()) {
+            String name = files.get(random.nextInt(files.size()));
+            node.disk().flipBit(name, random.nextInt(node.disk().get(name).length));
+            node.restart();
+        } else {
+            MemoryDisk backup = backups.get(node.id());
+            node.restartWith(backup == null || random.nextBoolean() ? new MemoryDisk() : backup.copy());
+        }
+    }
+
+    private boolean hasRejoined(Node node) {
+        for (int group = 0; group < cluster.groups(); group++) {
+            if (!node.isUp() || node.replica(group).status().role() == ReplicaStatus.Role.REJOINING) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void heal() {
+        cluster.network().heal();
+        cluster.network().setTrouble(0);
+        for (Node node : cluster.nodes()) {
+            node.disk().cutPowerAfter(-1, () -> {});
+            if (!node.isUp()) {
+                node.start();
+            }
+        }
+    }
+
+    private void demandProgress(int group) {
+        cluster.commit(group, 3, 20);
+        List<Integer> voters = wantedVoters.getOrDefault(group, cluster.founders(group));
+        cluster.moveTo(group, voters);
+        cluster.commit(group, 3, 20);
+        for (int voter : voters) {
+            cluster.await("server " + voter + " to catch up", () -> cluster.hasCaughtUp(cluster.node(voter), group));
+        }
+        cluster.nodes().forEach(node -> assertThat(node.diskFailures()).isEmpty());
+    }
+}
