@@ -1,12 +1,12 @@
 package dev.hawser.replication;
 
-import java.util.List;
-import java.util.Optional;
-import dev.hawser.replication.harness.Storm;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.replication.harness.Storm;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Set {@code -Dstorm.first} and {@code -Dstorm.seeds} for a longer hunt, or to replay one seed. */
 class StormTest {

@@ -27,7 +27,8 @@ final class Applier {
     private final StateMachine machine;
     private final ArrayDeque<Entry> committed = new ArrayDeque<>();
     private final List<byte[]> parts = new ArrayList<>();
-    private CheckpointHeader beforeCommand; private Position last;
+    private CheckpointHeader beforeCommand;
+    private Position last;
     private Members members;
     private long membersIndex;
     private long appliedBytes;
@@ -38,7 +39,8 @@ final class Applier {
     Applier(Context context, StateMachine machine, CheckpointHeader base) {
         this.context = context;
         this.machine = machine;
-        this.beforeCommand = base; this.last = base.last();
+        this.beforeCommand = base;
+        this.last = base.last();
         this.members = base.members();
         this.membersIndex = base.membersIndex();
     }
@@ -61,9 +63,13 @@ final class Applier {
     }
 
     /** Returns the index at which a checkpoint can be taken now. Half a command is not in the machine's state. */
-long checkpointIndex() { return parts.isEmpty() ? last.index() : beforeCommand.last().index(); }
+    long checkpointIndex() {
+        return parts.isEmpty() ? last.index() : beforeCommand.last().index();
+    }
 
-CheckpointHeader checkpointHeader() { return parts.isEmpty() ? new CheckpointHeader(context.group, last, membersIndex, members) : beforeCommand; }
+    CheckpointHeader checkpointHeader() {
+        return parts.isEmpty() ? new CheckpointHeader(context.group, last, membersIndex, members) : beforeCommand;
+    }
 
     void add(Entry entry) {
         committed.add(entry);
@@ -111,7 +117,10 @@ CheckpointHeader checkpointHeader() { return parts.isEmpty() ? new CheckpointHea
         if (entry.term() != last.term()) {
             parts.clear();
         }
-        if (entry.operation() instanceof Operation.Part part && !part.last()) { beforeCommand = checkpointHeader(); } last = entry.position();
+        if (entry.operation() instanceof Operation.Part part && !part.last()) {
+            beforeCommand = checkpointHeader();
+        }
+        last = entry.position();
         appliedBytes += entry.sizeBytes();
         if (entry.operation() instanceof Operation.Part part) {
             parts.add(part.bytes());

@@ -134,7 +134,8 @@ final class Checkpointer {
     }
 
     private boolean isDue() {
-        long entries = applier.checkpointIndex() - newest.index(); if (entries <= 0) {
+        long entries = applier.checkpointIndex() - newest.index();
+        if (entries <= 0) {
             return false;
         }
         int maxEntries = context.settings.checkpointEntries();
@@ -157,7 +158,9 @@ final class Checkpointer {
         state = State.WRITING;
         long appliedBytes = applier.appliedBytes();
         files.write(
-                applier.checkpointHeader(), machine.checkpoint(), stored -> context.step(() -> onDurable(stored, appliedBytes)));
+                applier.checkpointHeader(),
+                machine.checkpoint(),
+                stored -> context.step(() -> onDurable(stored, appliedBytes)));
     }
 
     private void onDurable(StoredCheckpoint checkpoint, long appliedBytes) {

@@ -59,8 +59,8 @@ final class Proposals {
         byte[] command = commands.getFirst();
         int start = cutOffset;
         // Under tiny settings a large command gets larger parts, as all of them have to fit into the spare room.
-int partBytes = Math.max(entryBytes, command.length / (spareRoom / 2) + 1);
-int end = Math.min(command.length, start + partBytes);
+        int partBytes = Math.max(entryBytes, command.length / (spareRoom / 2) + 1);
+        int end = Math.min(command.length, start + partBytes);
         boolean last = end == command.length;
         cutOffset = last ? 0 : end;
         if (last) {

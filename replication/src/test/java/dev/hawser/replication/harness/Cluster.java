@@ -1,14 +1,13 @@
 package dev.hawser.replication.harness;
 
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.ReplicationSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import dev.hawser.kernel.runtime.Micros;
 import java.util.Optional;
-import dev.hawser.replication.ReplicaStatus;
-import dev.hawser.replication.ReplicationSettings;
 import java.util.TreeSet;
-
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -70,7 +69,9 @@ public final class Cluster {
     }
 
     public List<Integer> founders(int group) {
-        return IntStream.range(0, founderCount).mapToObj(i -> 1 + (group + i) % founderCount).toList();
+        return IntStream.range(0, founderCount)
+                .mapToObj(i -> 1 + (group + i) % founderCount)
+                .toList();
     }
 
     public List<Node> nodes() {
@@ -85,7 +86,8 @@ public final class Cluster {
     public Optional<Node> leader(int group) {
         return nodes.stream()
                 .filter(node -> node.isUp() && node.ledger(group).isLeading())
-                .max(Comparator.comparingInt(node -> node.replica(group).status().term()));
+                .max(Comparator.comparingInt(
+                        node -> node.replica(group).status().term()));
     }
 
     public Node awaitLeader() {
@@ -105,20 +107,25 @@ public final class Cluster {
                 if (history(group).size() > before) {
                     return true;
                 }
-                leader(group).filter(node -> node.ledger(group).inFlight() == 0).ifPresent(node -> node.propose(group, sizeBytes));
+                leader(group)
+                        .filter(node -> node.ledger(group).inFlight() == 0)
+                        .ifPresent(node -> node.propose(group, sizeBytes));
                 return false;
             });
         }
     }
 
     public void moveTo(int group, List<Integer> voters) {
-        await("voters " + voters, () -> leader(group)
-                .map(node -> {
-                    node.replica(group).moveTowards(voters);
-                    ReplicaStatus status = node.replica(group).status();
-                    return new TreeSet<>(status.voters()).equals(new TreeSet<>(voters)) && status.learners().isEmpty();
-                })
-                .orElse(false));
+        await(
+                "voters " + voters,
+                () -> leader(group)
+                        .map(node -> {
+                            node.replica(group).moveTowards(voters);
+                            ReplicaStatus status = node.replica(group).status();
+                            return new TreeSet<>(status.voters()).equals(new TreeSet<>(voters))
+                                    && status.learners().isEmpty();
+                        })
+                        .orElse(false));
     }
 
     public boolean hasCaughtUp(Node node, int group) {
@@ -153,7 +160,11 @@ public final class Cluster {
         var text = new StringBuilder();
         for (int group = 0; group < groups(); group++) {
             for (Node node : nodes) {
-                text.append("\ngroup %d, server %d: %s".formatted(group, node.id(), node.isUp() ? node.replica(group).status() : "down"));
+                text.append("\ngroup %d, server %d: %s"
+                        .formatted(
+                                group,
+                                node.id(),
+                                node.isUp() ? node.replica(group).status() : "down"));
             }
         }
         return text.toString();

@@ -1,9 +1,9 @@
 package dev.hawser.replication.harness;
 
-import java.util.ArrayDeque;
 import dev.hawser.kernel.runtime.Loop;
-import java.util.random.RandomGenerator;
 import dev.hawser.kernel.runtime.Timer;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
 
 /** A loop that can be paused, made slow, or killed. */
 public final class FakeLoop implements Loop {
@@ -45,11 +45,13 @@ public final class FakeLoop implements Loop {
     @Override
     public Timer schedule(long delayMicros, Runnable task) {
         boolean[] cancelled = {false};
-        scheduler.after(delayMicros, () -> execute(() -> {
-            if (!cancelled[0]) {
-                task.run();
-            }
-        }));
+        scheduler.after(
+                delayMicros,
+                () -> execute(() -> {
+                    if (!cancelled[0]) {
+                        task.run();
+                    }
+                }));
         return () -> cancelled[0] = true;
     }
 

@@ -1,10 +1,11 @@
 package dev.hawser.replication.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The one sequence of commands that a group may apply. Whatever any replica has applied counts as confirmed. */
 public final class History {
@@ -23,14 +24,19 @@ public final class History {
             applied.add(command);
         }
         if (!applied.get(ordinal).equals(command)) {
-            throw new AssertionError("server " + server + " applies " + command + " in place of " + applied.get(ordinal));
+            throw new AssertionError(
+                    "server " + server + " applies " + command + " in place of " + applied.get(ordinal));
         }
     }
 
     void onLead(int server, int term, int commandsApplied) {
-        assertThat(leaderByTerm.put(term, server)).as("an earlier leader of term %s", term).isNull();
+        assertThat(leaderByTerm.put(term, server))
+                .as("an earlier leader of term %s", term)
+                .isNull();
         if (leaderByTerm.keySet().stream().allMatch(other -> other <= term)) {
-            assertThat(commandsApplied).as("commands held by the new leader %s", server).isEqualTo(applied.size());
+            assertThat(commandsApplied)
+                    .as("commands held by the new leader %s", server)
+                    .isEqualTo(applied.size());
         }
     }
 }

@@ -1,14 +1,15 @@
 package dev.hawser.replication.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.replication.StateMachine;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import dev.hawser.replication.StateMachine;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A state machine that counts commands, and checks them and the contract of {@link StateMachine} as it goes. */
 public final class Ledger implements StateMachine {

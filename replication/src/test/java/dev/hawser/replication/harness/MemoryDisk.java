@@ -1,16 +1,15 @@
 package dev.hawser.replication.harness;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import dev.hawser.replication.world.Disk;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-
-import java.io.EOFException;
 
 /** A disk that keeps only a random part of what was not synced when it crashes. */
 public final class MemoryDisk implements Disk {
@@ -46,7 +45,8 @@ public final class MemoryDisk implements Disk {
         files = random.nextBoolean() ? files : new TreeMap<>(durableFiles);
         durableFiles = new TreeMap<>(files);
         for (Content content : files.values()) {
-            byte[] kept = Arrays.copyOf(content.durable, random.nextBoolean() ? content.durable.length : content.bytes.length);
+            byte[] kept = Arrays.copyOf(
+                    content.durable, random.nextBoolean() ? content.durable.length : content.bytes.length);
             double keptShare = random.nextInt(3) / 2.0;
             for (int at = 0, end = Math.min(kept.length, content.bytes.length); at < end; at += 64) {
                 if (random.nextDouble() < keptShare) {
@@ -88,7 +88,9 @@ public final class MemoryDisk implements Disk {
     }
 
     public long sizeBytes() {
-        return files.values().stream().mapToLong(content -> content.bytes.length).sum();
+        return files.values().stream()
+                .mapToLong(content -> content.bytes.length)
+                .sum();
     }
 
     @Override

@@ -1,16 +1,16 @@
 package dev.hawser.replication.harness;
 
-import java.util.ArrayList;
+import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.replication.world.Mailbox;
 import java.util.Map;
-import dev.hawser.replication.world.Mesh;
-import dev.hawser.kernel.wire.Message;
-import java.util.function.Predicate;
 import java.util.Random;
+import java.util.function.Predicate;
 
 /** Carries messages between simulated servers, as badly as it is told to. */
 public final class Network {
@@ -84,7 +84,8 @@ public final class Network {
             return;
         }
         do {
-            long delayMicros = random.nextDouble() < troubleShare ? random.nextLong(1L << (10 + random.nextInt(13))) : 0;
+            long delayMicros =
+                    random.nextDouble() < troubleShare ? random.nextLong(1L << (10 + random.nextInt(13))) : 0;
             scheduler.after(500 + delayMicros, () -> deliver(packet));
         } while (random.nextDouble() < troubleShare);
     }

@@ -1,16 +1,15 @@
 package dev.hawser.replication.harness;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.Replication;
-
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated server, with a replica of each of the cluster's groups. */
 public final class Node {
@@ -90,7 +89,8 @@ public final class Node {
         backgroundLoop = new FakeLoop(cluster.scheduler());
         backgroundLoop.delayEachTask(300);
         try {
-            host = Replication.open(disk, cluster.network().meshOf(id), walLoop, backgroundLoop, cluster.settings(), diskFailures::add);
+            host = Replication.open(
+                    disk, cluster.network().meshOf(id), walLoop, backgroundLoop, cluster.settings(), diskFailures::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -134,6 +134,7 @@ public final class Node {
     }
 
     private Replica startReplica(int group) {
-        return host().start(group, cluster.founders(group), cluster.history(group).size() == 0, loop, ledger(group));
+        return host().start(
+                        group, cluster.founders(group), cluster.history(group).size() == 0, loop, ledger(group));
     }
 }

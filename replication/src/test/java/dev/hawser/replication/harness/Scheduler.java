@@ -7,7 +7,8 @@ import java.util.SplittableRandom;
 
 /** Runs the tasks of all simulated loops in one thread, in the order of their times. */
 public final class Scheduler {
-    private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
     private final Random random;
     private long nowMicros;
     private long scheduled;

@@ -1,17 +1,18 @@
 package dev.hawser.replication.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.ReplicationSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import dev.hawser.replication.ReplicaStatus;
-import dev.hawser.replication.ReplicationSettings;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * One seeded run of random faults under load, followed by healing and a demand for progress. {@link History} checks
@@ -89,20 +90,27 @@ public final class Storm {
             case 1 -> node.restart();
             case 2 -> cluster.leader(group).ifPresent(Node::restart);
             case 3 -> node.disk().cutPowerAfter(random.nextInt(40), node::crash);
-            case 4 -> cluster.network().isolate(cluster.leader(group).orElse(node).id());
+            case 4 ->
+                cluster.network().isolate(cluster.leader(group).orElse(node).id());
             case 5 -> cluster.network().drop(packet -> packet.from() == node.id() && packet.to() == other);
             case 6 -> partition();
             case 7 -> cluster.network().setTrouble(random.nextDouble(0.3));
             case 8 -> node.loop().pauseFor(random.nextLong(1_500_000));
-            case 9 -> (random.nextBoolean() ? node.walLoop() : node.backgroundLoop()).pauseFor(random.nextLong(1_500_000));
+            case 9 ->
+                (random.nextBoolean() ? node.walLoop() : node.backgroundLoop()).pauseFor(random.nextLong(1_500_000));
             case 10 -> backups.put(node.id(), node.disk().copy());
-            case 11, 12 -> loseDisk(random.nextBoolean() ? node : cluster.leader(group).orElse(node));
-            case 13 -> cluster.leader(group).ifPresent(leader -> leader.replica(group).handOver(other));
+            case 11, 12 ->
+                loseDisk(random.nextBoolean() ? node : cluster.leader(group).orElse(node));
+            case 13 ->
+                cluster.leader(group).ifPresent(leader -> leader.replica(group).handOver(other));
             case 14 -> move(group);
-            case 15 -> cluster.nodes().stream().filter(any -> random.nextInt(4) > 0).forEach(Node::restart);
+            case 15 ->
+                cluster.nodes().stream().filter(any -> random.nextInt(4) > 0).forEach(Node::restart);
             default -> heal();
         }
-        cluster.nodes().stream().filter(any -> !any.isUp() && random.nextInt(3) == 0).forEach(Node::restart);
+        cluster.nodes().stream()
+                .filter(any -> !any.isUp() && random.nextInt(3) == 0)
+                .forEach(Node::restart);
     }
 
     private void partition() {
@@ -112,7 +120,8 @@ public final class Storm {
 
     private void move(int group) {
         if (moves) {
-            List<Integer> servers = new ArrayList<>(cluster.nodes().stream().map(Node::id).toList());
+            List<Integer> servers =
+                    new ArrayList<>(cluster.nodes().stream().map(Node::id).toList());
             Collections.shuffle(servers, random);
             int size = replicas == 1 ? 1 + 2 * random.nextInt(2) : replicas;
             wantedVoters.put(group, List.copyOf(servers.subList(0, size)));
