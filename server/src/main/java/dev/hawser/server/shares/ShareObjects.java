@@ -30,6 +30,11 @@ public final class ShareObjects {
         return objects.get(key);
     }
 
+    public byte @Nullable [] objectAt(Key key) {
+        Stored stored = objects.get(key);
+        return stored == null ? null : stored.object();
+    }
+
     public OrderedMap<Stored> objects() {
         return objects;
     }
@@ -44,14 +49,16 @@ public final class ShareObjects {
         return horizon;
     }
 
-    public void apply(Change change, long time) {
+    /** Makes the change, and tells whether it did anything: deleting an absent key does not. */
+    public boolean apply(Change change, long time) {
         lastWrite = Math.max(lastWrite, time);
         Key key = change.key();
         if (change instanceof Change.Delete) {
-            if (objects.remove(key) != null) {
+            boolean present = objects.remove(key) != null;
+            if (present) {
                 rememberDelete(key, time);
             }
-            return;
+            return present;
         }
         objects.update(key, before -> {
             if (before == null) {
@@ -61,6 +68,7 @@ public final class ShareObjects {
             // Adds that commute can be applied out of time order.
             return new Stored(Math.max(time, before.time()), Objects.requireNonNull(change.applyTo(before.object())));
         });
+        return true;
     }
 
     /** Returns a key of the span that was written after the time, as far as is remembered, or null. */

@@ -1,0 +1,32 @@
+package dev.hawser.server.store;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Roster;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+
+/** What all parts of one group's replica are handed. */
+public record GroupContext(
+        int group,
+        Loop loop,
+        Courier courier,
+        ClusterClock clock,
+        Leaders leaders,
+        Roster roster,
+        StoreSettings settings) {
+    public long nowMicros() {
+        return loop.nowMicros();
+    }
+
+    public void sendToGroup(int otherGroup, ToGroup message) {
+        leaders.send(courier, otherGroup, message);
+    }
+
+    public void sendToHub(int server, ToHub message) {
+        courier.send(new Mailbox(server, Mailbox.Kind.HUB, 0), message);
+    }
+}

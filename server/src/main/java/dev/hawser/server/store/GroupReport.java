@@ -1,0 +1,30 @@
+package dev.hawser.server.store;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.TxId;
+import java.util.List;
+
+/**
+ * What one replica can tell an operator of its group.
+ *
+ * @param commits the commits that this server has applied since it started
+ * @param denials the noes that this server has applied since it started
+ * @param undecided the attempts that have been in doubt for a noticeable time, oldest first, up to a limit
+ * @param hottest known to the leader only
+ */
+public record GroupReport(
+        long last,
+        long closed,
+        int shares,
+        long objects,
+        long commits,
+        long denials,
+        List<InDoubt> undecided,
+        List<HotObject> hottest) {
+
+    /** An attempt that waits for the votes of other groups. */
+    public record InDoubt(TxId id, List<Integer> groups, long ageMicros, boolean parked) {}
+
+    /** An object that transactions have lately lost on, with the label of one of them. */
+    public record HotObject(int share, Key key, long losses, String label) {}
+}

@@ -1,0 +1,171 @@
+package dev.hawser.server.store;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Roster;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.store.feed.FeedTail;
+import dev.hawser.server.store.leader.Leader;
+import dev.hawser.server.store.state.Applier;
+import dev.hawser.server.store.state.Batch;
+import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.GroupCheckpoint;
+import dev.hawser.server.store.state.GroupState;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** This server's replica of one group of shares. All methods are called on the group's loop. */
+public final class StoreGroup {
+    private static final int REPORT_LIMIT = 10;
+    private static final long NOTICEABLE_DOUBT_MICROS = Micros.ofMillis(500);
+
+    private final GroupContext context;
+    private final long bornAfter;
+    private final FeedTail tail;
+    private GroupState state;
+    private @Nullable Replica replica;
+    private @Nullable Leader leader;
+    private @Nullable Timer aging;
+    private long commits;
+    private long denials;
+
+    /** Makes a replica of a group that takes only ids born after the given time. */
+    public StoreGroup(
+            int group,
+            long bornAfter,
+            Loop loop,
+            Mesh mesh,
+            ClusterClock clock,
+            Leaders leaders,
+            Roster roster,
+            StoreSettings settings) {
+        this.bornAfter = bornAfter;
+        context = new GroupContext(group, loop, new Courier(mesh, loop, clock), clock, leaders, roster, settings);
+        tail = new FeedTail(settings.feedTailBytes());
+        state = new GroupState(bornAfter);
+    }
+
+    public StateMachine machine() {
+        return new Machine();
+    }
+
+    /** Starts serving, in the same turn of the loop as the replica was given the {@link #machine}. */
+    public void start(Replica started) {
+        replica = started;
+        context.courier().open(Mailbox.Kind.GROUP, context.group(), ToGroup::read, (server, message) -> {
+            if (leader != null) {
+                leader.handle(server, message);
+            }
+        });
+        var gauge = new AgeGauge(context.settings());
+        aging = context.loop()
+                .every(
+                        gauge.periodMicros(),
+                        () -> context.sendToGroup(context.group(), gauge.sample(context.nowMicros(), state.settled())));
+    }
+
+    public GroupReport report() {
+        long now = context.clock().now();
+        List<GroupReport.InDoubt> inDoubt = state.undecided().all().stream()
+                .filter(prepared -> now - prepared.proposal() > NOTICEABLE_DOUBT_MICROS)
+                .limit(REPORT_LIMIT)
+                .map(prepared -> new GroupReport.InDoubt(
+                        prepared.id().id(), prepared.groups(), now - prepared.proposal(), prepared.isParked()))
+                .toList();
+        long objects = state.shares().stream()
+                .mapToLong(share -> share.objects().size())
+                .sum();
+        List<GroupReport.HotObject> hottest = leader == null ? List.of() : leader.hottest(REPORT_LIMIT);
+        return new GroupReport(
+                state.last(), state.closed(), state.shares().size(), objects, commits, denials, inDoubt, hottest);
+    }
+
+    public void close() {
+        stopLeading();
+        if (aging != null) {
+            aging.cancel();
+        }
+        context.courier().close(Mailbox.Kind.GROUP, context.group());
+    }
+
+    private void stopLeading() {
+        if (leader != null) {
+            leader.stop();
+            leader = null;
+        }
+    }
+
+    private void count(Batch batch, Applier.Result result) {
+        for (int i = 0; i < batch.commands().size(); i++) {
+            Vote vote = result.votes().get(i);
+            if (vote instanceof Vote.Committed || batch.commands().get(i) instanceof Command.Commit) {
+                commits++;
+            } else if (vote instanceof Vote.No) {
+                denials++;
+            }
+        }
+    }
+
+    private final class Machine implements StateMachine {
+        @Override
+        public void apply(long index, byte[] command) {
+            Batch batch = leader != null ? leader.inFlight() : Batch.decode(command);
+            invariant(batch.clock() == Batch.clockOf(command), "the batch at index %s is not the one proposed", index);
+            Applier.Result result = Applier.apply(state, index, batch);
+            context.clock().witness(state.last());
+            tail.add(result.step());
+            count(batch, result);
+            if (leader != null) {
+                leader.onApplied(result);
+            }
+        }
+
+        @Override
+        public Checkpoint checkpoint() {
+            return new GroupCheckpoint(state, context.settings().chunkBytes());
+        }
+
+        @Override
+        public Restore restore() {
+            var restored = new GroupState(bornAfter);
+            return new Restore() {
+                @Override
+                public void accept(byte[] chunk) {
+                    GroupCheckpoint.load(restored, chunk);
+                }
+
+                @Override
+                public void install(long index) {
+                    invariant(leader == null, "a leader is given a checkpoint");
+                    state = restored;
+                    tail.clear();
+                    context.clock().witness(state.last());
+                }
+            };
+        }
+
+        @Override
+        public void onLead(int term) {
+            stopLeading();
+            leader = new Leader(context, state, tail, Objects.requireNonNull(replica), term);
+            leader.start();
+        }
+
+        @Override
+        public void onFollow() {
+            stopLeading();
+        }
+    }
+}

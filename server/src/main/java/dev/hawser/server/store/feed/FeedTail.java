@@ -1,0 +1,48 @@
+package dev.hawser.server.store.feed;
+
+import dev.hawser.server.store.state.FeedStep;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The last steps of a group's feed. Every replica keeps them, so that hubs carry on where they were after a failover. */
+public final class FeedTail {
+    private static final int STEP_OVERHEAD_BYTES = 128;
+
+    /** A step, and how many bytes the feed had carried before it. */
+    record Kept(FeedStep step, long offset) {}
+
+    private final int limitBytes;
+    private final NavigableMap<Long, Kept> byPreviousIndex = new TreeMap<>();
+    private long endOffset;
+
+    public FeedTail(int limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public void add(FeedStep step) {
+        byPreviousIndex.put(step.previousIndex(), new Kept(step, endOffset));
+        endOffset += step.entries().length + STEP_OVERHEAD_BYTES;
+        // The oldest step is not counted, so one huge commit does not push hubs off the tail.
+        while (bytesAfter(byPreviousIndex.firstEntry().getValue().step().index()) > limitBytes) {
+            byPreviousIndex.pollFirstEntry();
+        }
+    }
+
+    public void clear() {
+        byPreviousIndex.clear();
+    }
+
+    @Nullable
+    FeedStep after(long index) {
+        Kept kept = byPreviousIndex.get(index);
+        return kept == null ? null : kept.step();
+    }
+
+    /** Returns the size of the kept steps that follow the index. */
+    long bytesAfter(long index) {
+        Map.Entry<Long, Kept> first = byPreviousIndex.ceilingEntry(index);
+        return first == null ? 0 : endOffset - first.getValue().offset();
+    }
+}

@@ -1,0 +1,82 @@
+package dev.hawser.server.store.feed;
+
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.state.FeedStep;
+import dev.hawser.server.store.state.GroupState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Sends the feed to the hubs that follow this group. A hub costs two numbers here, however far behind it is. */
+public final class Feeds {
+    private static final int WINDOW_BYTES = 8 << 20;
+    private static final long LAPSE_MICROS = Micros.ofSeconds(2);
+
+    private final GroupContext context;
+    private final GroupState state;
+    private final FeedTail tail;
+    private final Map<Integer, Follower> followers = new LinkedHashMap<>();
+
+    public Feeds(GroupContext context, GroupState state, FeedTail tail) {
+        this.context = context;
+        this.state = state;
+        this.tail = tail;
+    }
+
+    public void onFollow(int server, ToGroup.Follow follow) {
+        Follower follower = followers.get(server);
+        if (follower == null || follow.rewind() || follow.index() == 0) {
+            follower = new Follower(server);
+            followers.put(server, follower);
+        }
+        follower.acknowledged = Math.max(follower.acknowledged, follow.index());
+        follower.sent = Math.max(follower.sent, follow.index());
+        follower.heardAtMicros = context.nowMicros();
+        send(follower);
+    }
+
+    public void onApplied() {
+        followers.values().forEach(this::send);
+    }
+
+    public void dropLapsed() {
+        followers.values().removeIf(follower -> context.nowMicros() - follower.heardAtMicros > LAPSE_MICROS);
+    }
+
+    private void send(Follower follower) {
+        while (follower.sent < state.index()) {
+            FeedStep step = follower.sent == 0 ? null : tail.after(follower.sent);
+            if (step == null) {
+                context.sendToHub(follower.server, new ToHub.FeedStart(context.group(), state.index(), state.closed()));
+                follower.sent = state.index();
+                follower.acknowledged = state.index();
+            } else if (tail.bytesAfter(follower.acknowledged) - tail.bytesAfter(follower.sent) < WINDOW_BYTES) {
+                context.sendToHub(
+                        follower.server,
+                        new ToHub.Feed(
+                                context.group(),
+                                step.previousIndex(),
+                                step.index(),
+                                step.closed(),
+                                Slice.of(step.entries())));
+                follower.sent = step.index();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private static final class Follower {
+        final int server;
+        long sent;
+        long acknowledged;
+        long heardAtMicros;
+
+        Follower(int server) {
+            this.server = server;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.hawser.server.store.feed;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.state.GroupState;
+import dev.hawser.server.store.state.Prepared;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Answers hubs that ask for a time which no confirmed commit lies above.
+ *
+ * <p>A commit on several groups is confirmed when the votes are in, which can be before this group has learned its
+ * time. So an answer waits until the writers that were prepared at the question are decided or parked.
+ */
+public final class LatestTimes {
+    private static final int MAX_WAITING = 4096;
+    private static final long NOTICEABLE_WAIT_MICROS = Micros.ofMillis(50);
+
+    private record Question(int server, long round, long mustClose) {}
+
+    private final GroupContext context;
+    private final GroupState state;
+    private final Deque<Question> waiting = new ArrayDeque<>();
+
+    public LatestTimes(GroupContext context, GroupState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /** Takes a question, once the log has shown that this replica still led after it arrived. */
+    public void onConfirmed(int server, long round) {
+        long mustClose = 0;
+        for (Prepared prepared : state.undecided().all()) {
+            if (prepared.holdsViewsBack()) {
+                mustClose = Math.max(mustClose, prepared.proposal());
+            }
+        }
+        if (waiting.size() < MAX_WAITING) {
+            waiting.add(new Question(server, round, mustClose));
+        }
+        if (state.last() - state.closed() > NOTICEABLE_WAIT_MICROS) {
+            context.sendToHub(server, new ToHub.Reached(context.group(), round));
+        }
+    }
+
+    public void onApplied(long closed) {
+        waiting.removeIf(question -> {
+            if (closed < question.mustClose()) {
+                return false;
+            }
+            context.sendToHub(question.server(), new ToHub.Latest(context.group(), question.round(), state.last()));
+            return true;
+        });
+    }
+}

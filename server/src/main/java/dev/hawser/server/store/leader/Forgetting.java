@@ -1,0 +1,64 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.replication.Replica;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.GroupState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Decides what the group may forget: old deletes by cluster time, and old outcomes only with much more care. */
+final class Forgetting {
+    private final GroupContext context;
+    private final GroupState state;
+    private final Replica replica;
+    private final Map<Integer, ToGroup.Aged> agedByServer = new HashMap<>();
+
+    Forgetting(GroupContext context, GroupState state, Replica replica) {
+        this.context = context;
+        this.state = state;
+        this.replica = replica;
+    }
+
+    void onAged(int server, ToGroup.Aged aged) {
+        agedByServer.put(server, aged);
+    }
+
+    Command.Forget next() {
+        long settled = settledEverywhere();
+        return new Command.Forget(
+                Math.min(settled, agedOnMajority(ToGroup.Aged::pastShort)),
+                Math.min(settled, agedOnMajority(ToGroup.Aged::pastLong)),
+                Math.max(0, state.last() - context.settings().deleteRetentionMicros()));
+    }
+
+    /** One fast clock can drag cluster time forward, so only what a majority has seen grow old counts as old. */
+    private long agedOnMajority(Function<ToGroup.Aged, Long> time) {
+        List<Integer> voters = replica.status().voters();
+        return voters.stream()
+                .map(agedByServer::get)
+                .filter(Objects::nonNull)
+                .map(time)
+                .sorted(Comparator.reverseOrder())
+                .skip(voters.size() / 2)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /** A group that has yet to decide an attempt will ask about it, and must not be told that a yes was a no. */
+    private long settledEverywhere() {
+        long settled = state.settled();
+        int groups = Math.max(context.roster().groupCount(), state.highestPartner());
+        for (int group = 1; group <= groups; group++) {
+            Leaders.Leader leader = context.leaders().of(group);
+            settled = Math.min(settled, leader == null ? 0 : leader.settled());
+        }
+        return settled;
+    }
+}

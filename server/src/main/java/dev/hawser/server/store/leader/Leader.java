@@ -1,0 +1,211 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.GroupReport;
+import dev.hawser.server.store.feed.Copies;
+import dev.hawser.server.store.feed.FeedTail;
+import dev.hawser.server.store.feed.Feeds;
+import dev.hawser.server.store.feed.LatestTimes;
+import dev.hawser.server.store.state.Applier;
+import dev.hawser.server.store.state.Batch;
+import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.GroupState;
+import dev.hawser.server.store.turns.HotObjects;
+import dev.hawser.server.store.turns.Turns;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One term of leading a group: it hands each message to the part whose job it is, and keeps those parts' time. */
+public final class Leader {
+    private static final long CHASE_PERIOD_MICROS = Micros.ofMillis(20);
+    private static final long RECHECK_MICROS = Micros.ofMillis(2);
+    private static final long IDLE_TICK_MICROS = Micros.ofSeconds(1);
+    private static final long HOT_HALF_LIFE_MICROS = Micros.ofSeconds(5);
+
+    private final GroupContext context;
+    private final GroupState state;
+    private final int term;
+    private final Batcher batcher;
+    private final VoteExchange exchange;
+    private final Turns turns;
+    private final HotObjects hotObjects = new HotObjects();
+    private final Admission admission;
+    private final Feeds feeds;
+    private final Copies copies;
+    private final LatestTimes latestTimes;
+    private final Forgetting forgetting;
+    private final List<Runnable> onStop = new ArrayList<>();
+    private long forgotAtMicros;
+    private boolean recheckScheduled;
+    private boolean stopped;
+
+    public Leader(GroupContext context, GroupState state, FeedTail tail, Replica replica, int term) {
+        this.context = context;
+        this.state = state;
+        this.term = term;
+        batcher = new Batcher(context, replica);
+        exchange = new VoteExchange(context, state, batcher);
+        turns = new Turns(state, new TurnsHost());
+        admission = new Admission(context, state, batcher, turns, exchange, hotObjects);
+        feeds = new Feeds(context, state, tail);
+        copies = new Copies(context, state);
+        latestTimes = new LatestTimes(context, state);
+        forgetting = new Forgetting(context, state, replica);
+    }
+
+    public void start() {
+        Loop loop = context.loop();
+        onStop.add(loop.every(Leaders.ANNOUNCE_PERIOD_MICROS, this::keepHouse)::cancel);
+        onStop.add(loop.every(CHASE_PERIOD_MICROS, exchange::chase)::cancel);
+        onStop.add(loop.every(HOT_HALF_LIFE_MICROS, hotObjects::halve)::cancel);
+        onStop.add(context.leaders().onChange(loop, group -> {
+            if (!stopped) {
+                exchange.onNewLeaderOf(group);
+            }
+        }));
+        forgotAtMicros = context.nowMicros();
+        batcher.reach(context.clock().now());
+        announce();
+    }
+
+    public void stop() {
+        stopped = true;
+        batcher.stop();
+        onStop.forEach(Runnable::run);
+    }
+
+    public void handle(int server, ToGroup message) {
+        if (message instanceof ToGroup.Validate validate) {
+            admission.onValidate(lane(server, validate.lane()), validate);
+            recheckSoon();
+        } else if (message instanceof ToGroup.Ballot ballot) {
+            exchange.onBallot(ballot);
+        } else if (message instanceof ToGroup.Want want) {
+            if (want.time() > state.last()) {
+                batcher.reach(want.time());
+            }
+        } else if (message instanceof ToGroup.QueueForTurn request) {
+            if (turns.queue(lane(server, request.lane()), request)) {
+                hotObjects.queued(request);
+                recheck();
+            }
+        } else if (message instanceof ToGroup.LeaveTurn leave) {
+            turns.leave(leave.id(), leave.request());
+            recheck();
+        } else if (message instanceof ToGroup.Check check) {
+            admission.onCheck(lane(server, check.lane()), check.attempt());
+        } else if (message instanceof ToGroup.Fence fence) {
+            fence(lane(server, fence.lane()), fence.id());
+        } else if (message instanceof ToGroup.Follow follow) {
+            feeds.onFollow(server, follow);
+        } else if (message instanceof ToGroup.AskLatest ask) {
+            if (!batcher.isFull()) {
+                batcher.logSoon(null, unused -> latestTimes.onConfirmed(server, ask.round()));
+            }
+        } else if (message instanceof ToGroup.AskCopy ask) {
+            copies.onAsk(server, ask);
+        } else if (message instanceof ToGroup.Aged aged) {
+            forgetting.onAged(server, aged);
+        }
+    }
+
+    /** Returns the batch that the log is about to hand back. */
+    public Batch inFlight() {
+        return batcher.inFlight();
+    }
+
+    public void onApplied(Applier.Result result) {
+        feeds.onApplied();
+        batcher.onApplied(result.votes());
+        latestTimes.onApplied(result.step().closed());
+        recheck();
+        // Forgetting a little with every few batches avoids one long stall.
+        if (context.nowMicros() - forgotAtMicros >= Leaders.ANNOUNCE_PERIOD_MICROS && batcher.isBusy()) {
+            forget();
+        }
+    }
+
+    public List<GroupReport.HotObject> hottest(int limit) {
+        return hotObjects.hottest(limit);
+    }
+
+    private void fence(Mailbox lane, TxId id) {
+        if (!batcher.isFull()) {
+            batcher.log(
+                    new Command.Fence(id),
+                    unused -> context.courier().send(lane, state.findingOn(id, context.group())));
+        }
+    }
+
+    /** Lets go on whatever was waiting for a turn or a mark. Some waits end with time alone, hence the timer. */
+    private void recheck() {
+        admission.retryWaiting();
+        turns.grantReady();
+        recheckSoon();
+    }
+
+    private void recheckSoon() {
+        if (!recheckScheduled && (admission.hasWaiting() || turns.hasWaitingAtFront())) {
+            recheckScheduled = true;
+            context.loop().schedule(RECHECK_MICROS, () -> {
+                recheckScheduled = false;
+                if (!stopped) {
+                    recheck();
+                }
+            });
+        }
+    }
+
+    private void keepHouse() {
+        announce();
+        turns.dropLapsed();
+        feeds.dropLapsed();
+        copies.dropLapsed();
+        recheck();
+        if (context.nowMicros() - forgotAtMicros >= IDLE_TICK_MICROS) {
+            forget();
+        }
+    }
+
+    private void forget() {
+        forgotAtMicros = context.nowMicros();
+        batcher.logSoon(forgetting.next(), unused -> {});
+    }
+
+    private void announce() {
+        var leading = new ToServer.Leading(context.group(), term, state.settled());
+        for (int server : context.roster().servers()) {
+            context.courier().send(new Mailbox(server, Mailbox.Kind.SERVER, 0), leading);
+        }
+    }
+
+    private static Mailbox lane(int server, int lane) {
+        return new Mailbox(server, Mailbox.Kind.LANE, lane);
+    }
+
+    private final class TurnsHost implements Turns.Host {
+        @Override
+        public long nowMicros() {
+            return context.nowMicros();
+        }
+
+        @Override
+        public Iterable<Command.Validate> admitted() {
+            return batcher.admitted();
+        }
+
+        @Override
+        public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
+            context.courier().send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.Prepared;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The other groups' votes on one attempt, as far as they have come in. */
+final class Tally {
+    final long startedAtMicros;
+    long askedAtMicros;
+    boolean askedByOthers;
+    /** Whether the command that ends this tally is on its way into the log. */
+    boolean closing;
+
+    boolean parking;
+
+    private final List<Integer> yeses = new ArrayList<>(4);
+    private long highestProposal;
+    private long commitTime;
+    private boolean denied;
+
+    Tally(long nowMicros) {
+        startedAtMicros = nowMicros;
+        askedAtMicros = nowMicros;
+    }
+
+    void add(int group, Vote vote) {
+        if (vote instanceof Vote.Yes yes) {
+            if (!yeses.contains(group)) {
+                yeses.add(group);
+            }
+            highestProposal = Math.max(highestProposal, yes.proposal());
+        } else if (vote instanceof Vote.Committed committed) {
+            commitTime = committed.time();
+        } else {
+            denied = true;
+        }
+    }
+
+    List<Integer> yeses() {
+        return yeses;
+    }
+
+    /** Returns the decision on the attempt that this group prepared, or null while votes are missing. */
+    @Nullable
+    Command decision(Prepared prepared) {
+        if (commitTime > 0) {
+            return new Command.Commit(prepared.id(), commitTime);
+        }
+        if (denied) {
+            return new Command.Abort(prepared.id());
+        }
+        boolean allIn = yeses.size() == prepared.groups().size() - 1
+                && prepared.groups().containsAll(yeses);
+        return allIn ? new Command.Commit(prepared.id(), Math.max(highestProposal, prepared.proposal())) : null;
+    }
+}

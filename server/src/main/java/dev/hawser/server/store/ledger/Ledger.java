@@ -1,0 +1,141 @@
+package dev.hawser.server.store.ledger;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Vote;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one group has finally said of each id: its commits, denials and fences.
+ *
+ * <p>An id born below the floor can no longer commit, which is what makes it safe to forget its denials. A commit is
+ * forgotten once it lies below the floor and its sender has acknowledged it, or else once it lies below the long floor.
+ */
+public final class Ledger {
+    private static final Denial.Reason[] REASONS = Denial.Reason.values();
+
+    private final Map<Origin, OriginLog> logs = new HashMap<>();
+    private long floor;
+    private long longFloor;
+
+    public long floor() {
+        return floor;
+    }
+
+    /** Returns the group's final word on the attempt, or null if it is free to pass. */
+    public @Nullable Vote voteOn(AttemptId attempt) {
+        List<Verdict> verdicts = verdictsOn(attempt.id());
+        for (Verdict verdict : verdicts) {
+            if (verdict.kind() == Verdict.Kind.COMMITTED && verdict.attempt() == attempt.number()) {
+                return new Vote.Committed(verdict.detail());
+            }
+        }
+        // This comes before the noes: a fence can outlive the record of the commit that it found.
+        if (attempt.id().birth() < floor) {
+            return new Vote.Expired();
+        }
+        Denial.Reason reason = null;
+        for (Verdict verdict : verdicts) {
+            if (verdict.kind() == Verdict.Kind.DENIED && verdict.attempt() == attempt.number()) {
+                return new Vote.No(Denial.of(REASONS[(int) verdict.detail()]));
+            } else if (verdict.kind() == Verdict.Kind.COMMITTED) {
+                reason = Denial.Reason.ID_UNUSABLE;
+            } else if (verdict.kind() == Verdict.Kind.FENCED && reason == null) {
+                reason = Denial.Reason.FENCED;
+            }
+        }
+        return reason == null ? null : new Vote.No(Denial.of(reason));
+    }
+
+    /** Returns the time at which some attempt of the id committed, or 0 if there is no record of that. */
+    public long commitTimeOf(TxId id) {
+        for (Verdict verdict : verdictsOn(id)) {
+            if (verdict.kind() == Verdict.Kind.COMMITTED) {
+                return verdict.detail();
+            }
+        }
+        return 0;
+    }
+
+    public void recordCommit(Attempt attempt, long time) {
+        OriginLog log = logOf(attempt.id());
+        log.add(new Verdict(Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time));
+        log.acknowledge(attempt.heardThrough());
+    }
+
+    public void recordDenial(AttemptId attempt, Denial.Reason reason) {
+        logOf(attempt.id())
+                .add(new Verdict(Verdict.Kind.DENIED, attempt.id().birth(), attempt.number(), reason.ordinal()));
+    }
+
+    public void recordFence(TxId id) {
+        boolean alreadyShut = id.birth() < floor
+                || verdictsOn(id).stream().anyMatch(verdict -> verdict.kind() != Verdict.Kind.DENIED);
+        if (!alreadyShut) {
+            logOf(id).add(new Verdict(Verdict.Kind.FENCED, id.birth(), 0, 0));
+        }
+    }
+
+    public void raiseFloors(long newFloor, long newLongFloor) {
+        if (newFloor > floor || newLongFloor > longFloor) {
+            floor = Math.max(floor, newFloor);
+            longFloor = Math.max(longFloor, newLongFloor);
+            logs.values().removeIf(log -> log.forget(floor, longFloor));
+        }
+    }
+
+    /** Freezes the ledger without copying its bytes. Any thread may then encode it, into at least one chunk. */
+    public Iterator<byte[]> chunks(int chunkBytes) {
+        Deque<OriginLog.Piece> pieces = new ArrayDeque<>();
+        logs.forEach((origin, log) -> pieces.addAll(log.freeze(origin)));
+        byte[] floors =
+                new ByteWriter().writeVarint(floor).writeVarint(longFloor).toArray();
+        return new Iterator<>() {
+            private boolean started;
+
+            @Override
+            public boolean hasNext() {
+                return !started || !pieces.isEmpty();
+            }
+
+            @Override
+            public byte[] next() {
+                started = true;
+                var out = new ByteWriter().writeRaw(floors);
+                while (!pieces.isEmpty() && out.size() < floors.length + chunkBytes) {
+                    pieces.remove().write(out);
+                }
+                return out.toArray();
+            }
+        };
+    }
+
+    /** Adds a chunk that {@link #chunks} made. */
+    public void load(ByteReader chunk) {
+        floor = chunk.readVarint();
+        longFloor = chunk.readVarint();
+        while (chunk.hasMore()) {
+            OriginLog.Piece piece = OriginLog.Piece.read(chunk);
+            logs.computeIfAbsent(piece.origin(), unused -> new OriginLog()).load(piece);
+        }
+    }
+
+    private List<Verdict> verdictsOn(TxId id) {
+        OriginLog log = logs.get(Origin.of(id));
+        return log == null ? List.of() : log.find(id.birth());
+    }
+
+    private OriginLog logOf(TxId id) {
+        return logs.computeIfAbsent(Origin.of(id), unused -> new OriginLog());
+    }
+}

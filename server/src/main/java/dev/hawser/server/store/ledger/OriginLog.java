@@ -1,0 +1,97 @@
+package dev.hawser.server.store.ledger;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The verdicts on one origin's ids, in the order reached. Births mostly rise, so a new id is ruled out at once. */
+final class OriginLog {
+    private final List<Block> sealed = new ArrayList<>();
+    private Block.@Nullable Builder filling;
+    private long highestBirth;
+    private long heardThrough;
+
+    void add(Verdict verdict) {
+        if (filling == null) {
+            filling = new Block.Builder();
+        }
+        filling.add(verdict);
+        highestBirth = Math.max(highestBirth, verdict.birth());
+        if (filling.isFull()) {
+            sealed.add(filling.seal(highestBirth));
+            filling = null;
+        }
+    }
+
+    List<Verdict> find(long birth) {
+        if (birth > highestBirth) {
+            return List.of();
+        }
+        List<Verdict> found = new ArrayList<>();
+        if (filling != null) {
+            filling.peek(highestBirth).collect(birth, found);
+        }
+        for (int i = sealed.size() - 1; i >= 0 && sealed.get(i).highestBirthSoFar() >= birth; i--) {
+            sealed.get(i).collect(birth, found);
+        }
+        return found;
+    }
+
+    void acknowledge(long time) {
+        heardThrough = Math.max(heardThrough, time);
+    }
+
+    /** Drops the blocks that have served their time, and tells whether none is left. */
+    boolean forget(long floor, long longFloor) {
+        Predicate<Block> spent = block -> Math.max(block.highestBirth(), block.newestCommit()) < floor
+                && (block.newestCommit() <= heardThrough || block.newestCommit() < longFloor);
+        sealed.removeIf(spent);
+        if (filling != null && spent.test(filling.peek(highestBirth))) {
+            filling = null;
+        }
+        return sealed.isEmpty() && filling == null;
+    }
+
+    /** Returns the log as pieces that never change, each small enough for a chunk of a checkpoint. */
+    List<Piece> freeze(Origin origin) {
+        List<Piece> pieces = new ArrayList<>();
+        for (int from = 0; from < sealed.size(); from += Piece.MAX_BLOCKS) {
+            List<Block> blocks = sealed.subList(from, Math.min(sealed.size(), from + Piece.MAX_BLOCKS));
+            pieces.add(new Piece(origin, highestBirth, heardThrough, true, List.copyOf(blocks)));
+        }
+        if (filling != null) {
+            pieces.add(new Piece(origin, highestBirth, heardThrough, false, List.of(filling.peek(highestBirth))));
+        }
+        return pieces;
+    }
+
+    void load(Piece piece) {
+        highestBirth = piece.highestBirth();
+        heardThrough = piece.heardThrough();
+        if (piece.sealed()) {
+            sealed.addAll(piece.blocks());
+        } else {
+            piece.blocks().forEach(block -> filling = Block.Builder.resume(block));
+        }
+    }
+
+    record Piece(Origin origin, long highestBirth, long heardThrough, boolean sealed, List<Block> blocks) {
+        private static final int MAX_BLOCKS = 256;
+
+        void write(ByteWriter out) {
+            out.writeVarint(origin.owner()).writeLong(origin.number());
+            out.writeVarint(highestBirth)
+                    .writeVarint(heardThrough)
+                    .writeBoolean(sealed)
+                    .writeList(blocks, Block::write);
+        }
+
+        static Piece read(ByteReader in) {
+            var origin = new Origin(in.readInt(), in.readLong());
+            return new Piece(origin, in.readVarint(), in.readVarint(), in.readBoolean(), in.readList(Block::read));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package dev.hawser.server.store.state;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Doubt;
+import dev.hawser.kernel.objects.Effects;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareObjects;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one batch to a group's state. This is the commit protocol of {@code docs/design.md}, as replicas see it. */
+public final class Applier {
+    private final GroupState state;
+    private final Validator validator;
+    private final long earliestProposal;
+    private final long closedBefore;
+    private final ByteWriter feed = new ByteWriter(1024);
+
+    private Applier(GroupState state, Batch batch) {
+        this.state = state;
+        validator = new Validator(state);
+        earliestProposal = batch.earliestProposal();
+        closedBefore = state.closed();
+    }
+
+    /**
+     * What a batch came to.
+     *
+     * @param votes for each command, the group's vote; null for an attempt that waits, and for other commands
+     */
+    public record Result(List<@Nullable Vote> votes, FeedStep step) {}
+
+    public static Result apply(GroupState state, long index, Batch batch) {
+        invariant(index > state.index, "batch %s follows %s", index, state.index);
+        var applier = new Applier(state, batch);
+        state.last = Math.max(state.last, batch.clock());
+        List<@Nullable Vote> votes = new ArrayList<>(batch.commands().size());
+        for (Command command : batch.commands()) {
+            votes.add(applier.apply(command));
+        }
+        var step = new FeedStep(state.index, index, state.closed(), applier.feed.toArray());
+        invariant(
+                step.closed() >= applier.closedBefore,
+                "closed time %s follows %s",
+                step.closed(),
+                applier.closedBefore);
+        state.index = index;
+        return new Result(votes, step);
+    }
+
+    private @Nullable Vote apply(Command command) {
+        if (command instanceof Command.Validate validate) {
+            Vote earlier = state.voteOn(AttemptId.of(validate.attempt()));
+            return earlier != null ? earlier : validate(validate);
+        } else if (command instanceof Command.Deny deny) {
+            Vote earlier = state.voteOn(deny.attempt());
+            return earlier != null ? earlier : deny(deny.attempt(), deny.denial());
+        } else if (command instanceof Command.Commit commit) {
+            commitPrepared(commit.attempt(), commit.time());
+        } else if (command instanceof Command.Abort abort) {
+            abortPrepared(abort.attempt());
+        } else if (command instanceof Command.Park park) {
+            park(park.attempt());
+        } else if (command instanceof Command.Fence fence) {
+            state.ledger.recordFence(fence.id());
+        } else if (command instanceof Command.Forget forget) {
+            state.ledger.raiseFloors(forget.floor(), forget.longFloor());
+            state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));
+        }
+        return null;
+    }
+
+    private @Nullable Vote validate(Command.Validate command) {
+        Attempt attempt = command.attempt();
+        Obstacle obstacle = validator.validate(attempt);
+        if (obstacle != null) {
+            return obstacle.passing() && command.mayWait() ? null : deny(AttemptId.of(attempt), obstacle.denial());
+        }
+        if (command.groups().size() == 1) {
+            long time = ++state.last;
+            publish(attempt, time, (part, entry) -> makeWrites(attempt, part, time, entry));
+            state.ledger.recordCommit(attempt, time);
+            return new Vote.Committed(time);
+        }
+        long proposal = Math.max(state.last + 1, earliestProposal);
+        state.undecided.add(new Prepared(command.groups(), attempt, proposal, false));
+        state.highestPartner = Math.max(state.highestPartner, Collections.max(command.groups()));
+        return new Vote.Yes(proposal);
+    }
+
+    private Vote deny(AttemptId attempt, Denial denial) {
+        // Without the record, a late copy of the attempt could pass after its sender had moved on.
+        state.ledger.recordDenial(attempt, denial.reason());
+        return new Vote.No(denial);
+    }
+
+    private void commitPrepared(AttemptId id, long time) {
+        Prepared prepared = state.undecided.remove(id);
+        if (prepared == null) {
+            return;
+        }
+        invariant(time >= prepared.proposal(), "a commit at %s lies below the proposal %s", time, prepared.proposal());
+        // Even a group that was only read does this, so that whoever overwrites those reads commits later.
+        state.last = Math.max(state.last, time);
+        Attempt attempt = prepared.attempt();
+        publish(attempt, prepared.isParked() ? ++state.last : time, (part, entry) -> {
+            makeWrites(attempt, part, time, entry);
+            if (prepared.isParked()) {
+                liftDoubt(attempt, entry);
+            }
+        });
+        state.ledger.recordCommit(attempt, time);
+    }
+
+    private void abortPrepared(AttemptId id) {
+        Prepared prepared = state.undecided.remove(id);
+        if (prepared == null) {
+            return;
+        }
+        if (prepared.isParked()) {
+            publish(prepared.attempt(), ++state.last, (part, entry) -> liftDoubt(prepared.attempt(), entry));
+        }
+        state.ledger.recordDenial(id, Denial.Reason.ABANDONED);
+    }
+
+    private void park(AttemptId id) {
+        Prepared prepared = state.undecided.get(id);
+        if (prepared == null || prepared.isParked()) {
+            return;
+        }
+        // The doubt starts at the proposal, the lowest time at which another group could show the commit.
+        state.last = Math.max(state.last, prepared.proposal());
+        Attempt attempt = prepared.attempt();
+        publish(attempt, prepared.proposal(), (part, entry) -> {
+            List<Span> spans = part.writes().stream()
+                    .map(write -> Claim.of(part.share(), write, prepared.proposal() - 1)
+                            .span())
+                    .distinct()
+                    .toList();
+            entry.apply(new Change.Put(Doubt.keyOf(id.id(), id.number()), new Doubt(id.id(), spans).toObject()));
+        });
+        prepared.park();
+    }
+
+    private static void makeWrites(Attempt attempt, Part part, long commitTime, EntryWriter entry) {
+        var effects = new Effects(entry, commitTime, attempt.id());
+        part.writes().forEach(effects::apply);
+    }
+
+    private static void liftDoubt(Attempt attempt, EntryWriter entry) {
+        entry.apply(new Change.Delete(Doubt.keyOf(attempt.id(), attempt.number())));
+    }
+
+    /** Makes one log entry at the time in each share that the attempt writes. */
+    private void publish(Attempt attempt, long time, BiConsumer<Part, EntryWriter> changes) {
+        for (Part part : attempt.parts()) {
+            if (!part.writes().isEmpty()) {
+                invariant(time > closedBefore, "an entry at %s lies within the closed time %s", time, closedBefore);
+                var entry =
+                        new EntryWriter(state.shares.computeIfAbsent(part.share(), unused -> new ShareObjects()), time);
+                changes.accept(part, entry);
+                entry.publish(part.share(), attempt.id(), feed);
+            }
+        }
+    }
+}

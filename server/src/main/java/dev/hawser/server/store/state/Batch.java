@@ -1,0 +1,34 @@
+package dev.hawser.server.store.state;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One entry of a group's Raft log: a format version, the leader's clock, and commands. An empty batch is a tick.
+ *
+ * @param earliestProposal attempts that are prepared in this batch propose no lower time
+ */
+public record Batch(long clock, long earliestProposal, List<Command> commands) {
+    private static final int VERSION = 1;
+
+    /** Starts the encoding of a batch. Its commands are written after this, one after another. */
+    public static ByteWriter header(long clock, long earliestProposal) {
+        return new ByteWriter(4096).writeByte(VERSION).writeVarint(clock).writeVarint(earliestProposal);
+    }
+
+    public static long clockOf(byte[] bytes) {
+        return new ByteReader(bytes, 1, bytes.length - 1).readVarint();
+    }
+
+    public static Batch decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        ByteReader.require(in.readByte() == VERSION, "the log was written by a newer version of Hawser");
+        var batch = new Batch(in.readVarint(), in.readVarint(), new ArrayList<>());
+        while (in.hasMore()) {
+            batch.commands.add(Command.read(in));
+        }
+        return batch;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.hawser.server.store.state;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds who holds claims on some keys. It serves both the marks of prepared attempts and the queues for turns. */
+public final class ClaimTable<H> {
+    private final Map<Integer, OfShare<H>> shares = new HashMap<>();
+
+    /** A claim and its holder. */
+    public record Held<H>(Claim claim, H holder) {
+        /** Returns a key that this claim shares with an overlapping one. */
+        public Key keySharedWith(Claim other) {
+            Key mine = claim.span().from();
+            Key theirs = other.span().from();
+            return mine.compareTo(theirs) >= 0 ? mine : theirs;
+        }
+    }
+
+    public void add(List<Claim> claims, H holder) {
+        for (Claim claim : claims) {
+            OfShare<H> share = shares.computeIfAbsent(claim.share(), unused -> new OfShare<>());
+            List<Held<H>> peers = claim.span() instanceof Key key
+                    ? share.keys.computeIfAbsent(key, unused -> new ArrayList<>(2))
+                    : share.ranges;
+            peers.add(new Held<>(claim, holder));
+        }
+    }
+
+    /** Removes all that the holder holds, given the claims that it was added with. */
+    public void remove(List<Claim> claims, H holder) {
+        Predicate<Held<H>> theirs = held -> held.holder().equals(holder);
+        for (Claim claim : claims) {
+            OfShare<H> share = shares.get(claim.share());
+            if (share == null) {
+                continue;
+            }
+            if (claim.span() instanceof Key key) {
+                share.keys.computeIfPresent(
+                        key, (unused, peers) -> peers.removeIf(theirs) && peers.isEmpty() ? null : peers);
+            } else {
+                share.ranges.removeIf(theirs);
+            }
+            if (share.keys.isEmpty() && share.ranges.isEmpty()) {
+                shares.remove(claim.share());
+            }
+        }
+    }
+
+    /** Tells cheaply whether anything is claimed in a share that the attempt touches. */
+    public boolean concerns(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            if (shares.containsKey(part.share())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns a held claim that overlaps the given one and passes the test, or null. */
+    public @Nullable Held<H> find(Claim claim, Predicate<Held<H>> test) {
+        OfShare<H> share = shares.get(claim.share());
+        if (share == null) {
+            return null;
+        }
+        for (Held<H> held : share.ranges) {
+            if (held.claim().span().overlaps(claim.span()) && test.test(held)) {
+                return held;
+            }
+        }
+        for (List<Held<H>> peers : share.keysWithin(claim.span())) {
+            for (Held<H> held : peers) {
+                if (test.test(held)) {
+                    return held;
+                }
+            }
+        }
+        return null;
+    }
+
+    public void forEachOverlapping(Claim claim, Consumer<Held<H>> action) {
+        find(claim, held -> {
+            action.accept(held);
+            return false;
+        });
+    }
+
+    private static final class OfShare<H> {
+        final NavigableMap<Key, List<Held<H>>> keys = new TreeMap<>();
+        final List<Held<H>> ranges = new ArrayList<>();
+
+        Collection<List<Held<H>>> keysWithin(Span span) {
+            if (span instanceof KeyRange range) {
+                return keys.subMap(range.from(), range.to()).values();
+            }
+            List<Held<H>> peers = keys.get(span.from());
+            return peers == null ? List.of() : List.of(peers);
+        }
+    }
+}

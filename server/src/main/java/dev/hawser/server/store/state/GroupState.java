@@ -1,0 +1,95 @@
+package dev.hawser.server.store.state;
+
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.ledger.Ledger;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All that a group's replicas agree on. Only an {@link Applier} changes it. */
+public final class GroupState {
+    final Map<Integer, ShareObjects> shares = new HashMap<>();
+    final Undecided undecided = new Undecided();
+    final Ledger ledger = new Ledger();
+    final long bornAfter;
+    long index;
+    long last;
+    int highestPartner;
+
+    /** Makes an empty state that takes only ids born after the time, as older ones may have been resolved without it. */
+    public GroupState(long bornAfter) {
+        this.bornAfter = bornAfter;
+    }
+
+    /** Returns the index of the last batch applied, or 0. */
+    public long index() {
+        return index;
+    }
+
+    /** Returns the highest time that the group has given out or learned. */
+    public long last() {
+        return last;
+    }
+
+    /** Returns the time at or below which nothing more will enter the shares' logs. */
+    public long closed() {
+        return undecided.below(last, Prepared::holdsViewsBack);
+    }
+
+    /** Returns the time up to which every proposal of this group, past or future, has been decided. */
+    public long settled() {
+        return undecided.below(last, prepared -> true);
+    }
+
+    /** Returns the highest group that this one has shared an attempt with. */
+    public int highestPartner() {
+        return highestPartner;
+    }
+
+    public Undecided undecided() {
+        return undecided;
+    }
+
+    /** Returns a share's objects. A share that was never written is empty, and takes no room. */
+    public ShareObjects share(int id) {
+        ShareObjects share = shares.get(id);
+        return share == null ? new ShareObjects() : share;
+    }
+
+    public Collection<ShareObjects> shares() {
+        return Collections.unmodifiableCollection(shares.values());
+    }
+
+    /** Returns what the group has said of the attempt, or null if it has said nothing. */
+    public @Nullable Vote voteOn(AttemptId attempt) {
+        Prepared prepared = undecided.get(attempt);
+        if (prepared != null) {
+            return new Vote.Yes(prepared.proposal());
+        }
+        if (bornAfter > 0 && attempt.id().birth() <= bornAfter) {
+            return new Vote.No(Denial.of(Denial.Reason.ID_UNUSABLE));
+        }
+        return ledger.voteOn(attempt);
+    }
+
+    /** Tells what became of an id, which must have been fenced. */
+    public ToLane.Fenced findingOn(TxId id, int group) {
+        long time = ledger.commitTimeOf(id);
+        ToLane.Finding finding;
+        if (time > 0) {
+            finding = ToLane.Finding.COMMITTED;
+        } else if (undecided.hasAttemptOf(id)) {
+            finding = ToLane.Finding.UNDECIDED;
+        } else {
+            finding = id.birth() < ledger.floor() ? ToLane.Finding.EXPIRED : ToLane.Finding.NOTHING;
+        }
+        return new ToLane.Fenced(id, group, finding, time);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.hawser.server.store.state;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.server.peers.AttemptId;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An attempt on several groups that this one has voted yes on. It never expires: only a decision ends it. */
+public final class Prepared {
+    private final List<Integer> groups;
+    private final Attempt attempt;
+    private final long proposal;
+    private final List<Claim> claims;
+    private final boolean writes;
+    private boolean parked;
+
+    Prepared(List<Integer> groups, Attempt attempt, long proposal, boolean parked) {
+        this.groups = groups;
+        this.attempt = attempt;
+        this.proposal = proposal;
+        this.parked = parked;
+        claims = Claim.of(attempt);
+        writes = !attempt.writesNothing();
+    }
+
+    public AttemptId id() {
+        return AttemptId.of(attempt);
+    }
+
+    public List<Integer> groups() {
+        return groups;
+    }
+
+    public long proposal() {
+        return proposal;
+    }
+
+    public boolean isParked() {
+        return parked;
+    }
+
+    /** Tells whether the group's closed time must stay below this attempt's proposal. */
+    public boolean holdsViewsBack() {
+        return writes && !parked;
+    }
+
+    Attempt attempt() {
+        return attempt;
+    }
+
+    List<Claim> claims() {
+        return claims;
+    }
+
+    void park() {
+        parked = true;
+    }
+
+    /** Returns an encoder of the attempt as it is now, which any thread may run. */
+    Consumer<ByteWriter> freeze() {
+        boolean parkedNow = parked;
+        return out -> {
+            attempt.write(out.writeInts(groups));
+            out.writeVarint(proposal).writeBoolean(parkedNow);
+        };
+    }
+
+    static Prepared read(ByteReader in) {
+        return new Prepared(in.readList(ByteReader::readInt), Attempt.read(in), in.readVarint(), in.readBoolean());
+    }
+}

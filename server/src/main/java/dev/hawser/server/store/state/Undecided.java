@@ -1,0 +1,57 @@
+package dev.hawser.server.store.state;
+
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts that a group has prepared and not yet decided, and their marks. */
+public final class Undecided {
+    private final Map<AttemptId, Prepared> attempts = new LinkedHashMap<>();
+    private final ClaimTable<Prepared> marks = new ClaimTable<>();
+
+    public @Nullable Prepared get(AttemptId id) {
+        return attempts.get(id);
+    }
+
+    public Collection<Prepared> all() {
+        return Collections.unmodifiableCollection(attempts.values());
+    }
+
+    public ClaimTable<Prepared> marks() {
+        return marks;
+    }
+
+    void add(Prepared prepared) {
+        attempts.put(prepared.id(), prepared);
+        marks.add(prepared.claims(), prepared);
+    }
+
+    @Nullable
+    Prepared remove(AttemptId id) {
+        Prepared prepared = attempts.remove(id);
+        if (prepared != null) {
+            marks.remove(prepared.claims(), prepared);
+        }
+        return prepared;
+    }
+
+    boolean hasAttemptOf(TxId id) {
+        return attempts.keySet().stream().anyMatch(attempt -> attempt.id().equals(id));
+    }
+
+    /** Returns the time, lowered to lie below the proposal of each attempt that passes the test. */
+    long below(long time, Predicate<Prepared> test) {
+        long result = time;
+        for (Prepared prepared : attempts.values()) {
+            if (test.test(prepared)) {
+                result = Math.min(result, prepared.proposal() - 1);
+            }
+        }
+        return result;
+    }
+}

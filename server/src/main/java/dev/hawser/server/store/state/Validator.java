@@ -1,0 +1,151 @@
+package dev.hawser.server.store.state;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.shares.ShareObjects;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether an attempt may commit on a group's present state. It changes nothing. */
+public final class Validator {
+    /** Births come from logged times, so an honest one is ahead only by what separates two groups. */
+    private static final long BIRTH_SLACK_MICROS = Micros.ofSeconds(60);
+
+    private final GroupState state;
+
+    public Validator(GroupState state) {
+        this.state = state;
+    }
+
+    /** Returns what stands in the attempt's way, or null. */
+    public @Nullable Obstacle validate(Attempt attempt) {
+        if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + BIRTH_SLACK_MICROS) {
+            return new Obstacle(Denial.of(Denial.Reason.IMPOSSIBLE_TIME), false);
+        }
+        Obstacle obstacle = staleRead(attempt);
+        if (obstacle == null) {
+            obstacle = mark(attempt);
+        }
+        for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
+            obstacle = brokenCondition(attempt.parts().get(i));
+        }
+        return obstacle;
+    }
+
+    /**
+     * Validates an attempt that writes nowhere. It leaves no marks, so groups look at it at different moments, and its
+     * guards hold together only if they count as reads of the snapshot.
+     */
+    public @Nullable Obstacle validateReadOnly(Attempt attempt) {
+        List<Part> parts = new ArrayList<>();
+        for (Part part : attempt.parts()) {
+            List<Span> reads = new ArrayList<>(part.reads());
+            part.guards().forEach(guard -> reads.add(guard.key()));
+            parts.add(new Part(part.share(), reads, part.guards(), List.of()));
+        }
+        return validate(new Attempt(
+                attempt.id(), attempt.number(), attempt.rank(), attempt.snapshot(), attempt.heardThrough(), parts));
+    }
+
+    /** Finds a read that has been, or may have been, overwritten since the snapshot. That can never be undone. */
+    public @Nullable Obstacle staleRead(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            ShareObjects share = state.share(part.share());
+            boolean deletesForgotten = attempt.snapshot() < share.horizon();
+            for (Span read : part.reads()) {
+                Key written = share.writtenAfter(read, attempt.snapshot());
+                if (written != null) {
+                    return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), written);
+                }
+                if (deletesForgotten && (read instanceof KeyRange || share.get(read.from()) == null)) {
+                    return Obstacle.lasting(Denial.Reason.SNAPSHOT_TOO_OLD, part.share(), read.from());
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Obstacle mark(Attempt attempt) {
+        ClaimTable<Prepared> marks = state.undecided.marks();
+        if (!marks.concerns(attempt)) {
+            return null;
+        }
+        for (Claim claim : Claim.of(attempt)) {
+            ClaimTable.Held<Prepared> mark =
+                    marks.find(claim, held -> held.claim().mode().conflictsWith(claim.mode()));
+            if (mark == null) {
+                continue;
+            }
+            Key key = mark.keySharedWith(claim);
+            if (mark.holder().isParked()) {
+                return Obstacle.lasting(Denial.Reason.IN_DOUBT, claim.share(), key);
+            }
+            // A prepared writer nearly always commits, and a read of what it writes is then stale.
+            boolean doomed = claim.mode() == Claim.Mode.READ && !isGuarded(attempt, claim);
+            return doomed
+                    ? Obstacle.lasting(Denial.Reason.BLOCKED, claim.share(), key)
+                    : Obstacle.passing(claim.share(), key);
+        }
+        return null;
+    }
+
+    private static boolean isGuarded(Attempt attempt, Claim claim) {
+        return attempt.parts().stream()
+                .filter(part -> part.share() == claim.share())
+                .flatMap(part -> part.guards().stream())
+                .anyMatch(guard -> guard.key().equals(claim.span()));
+    }
+
+    private @Nullable Obstacle brokenCondition(Part part) {
+        ShareObjects share = state.share(part.share());
+        for (Guard guard : part.guards()) {
+            if (guard instanceof Guard.Between bounds) {
+                Obstacle obstacle = escrowOf(part, guard.key()).checkOwn(bounds);
+                if (obstacle != null) {
+                    return obstacle;
+                }
+            } else if (!guard.holdsFor(share.objectAt(guard.key()))) {
+                return Obstacle.lasting(Denial.Reason.GUARD_FAILED, part.share(), guard.key());
+            }
+        }
+        for (Write write : part.writes()) {
+            if (write instanceof Change.Add && !escrowOf(part, write.key()).admits(part)) {
+                return Obstacle.passing(part.share(), write.key());
+            }
+            if (growsTooLarge(share, write)) {
+                return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
+            }
+        }
+        return null;
+    }
+
+    private Escrow escrowOf(Part part, Key key) {
+        return new Escrow(state, part.share(), key);
+    }
+
+    private static boolean growsTooLarge(ShareObjects share, Write write) {
+        byte[] patch;
+        if (write instanceof Change.Patch upsert) {
+            patch = upsert.fields();
+        } else if (write instanceof Write.PatchIfPresent update) {
+            patch = update.fields();
+        } else {
+            return false;
+        }
+        byte[] object = share.objectAt(write.key());
+        return object != null
+                && object.length + patch.length > Fields.MAX_OBJECT_BYTES
+                && Fields.merge(object, patch).length > Fields.MAX_OBJECT_BYTES;
+    }
+}
