@@ -1,0 +1,74 @@
+package dev.hawser.server.store.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Vote;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    private final Ledger ledger = new Ledger();
+
+    @Test
+    void findsEveryCommitAmongManyThatCameOutOfOrderAlsoAfterACheckpoint() {
+        List<Long> births = new ArrayList<>();
+        for (long birth = 2; birth < 20_000; birth += 2) {
+            births.add(Math.max(0, births.size() - (int) (birth % 700)), birth);
+        }
+        births.forEach(birth -> commit(birth, birth + 5000, 0));
+
+        var restored = new Ledger();
+        ledger.chunks(1000).forEachRemaining(chunk -> restored.load(new ByteReader(chunk)));
+
+        for (long birth = 1; birth < 20_000; birth++) {
+            assertThat(restored.commitTimeOf(id(birth))).isEqualTo(birth % 2 == 0 ? birth + 5000 : 0);
+        }
+    }
+
+    @Test
+    void takesAFewBytesForEachCommit() {
+        for (long birth = 1_000_000; birth < 101_000_000; birth += 1000) {
+            commit(birth, birth + 20_000, 0);
+        }
+        var bytes = new AtomicLong();
+        ledger.chunks(1 << 20).forEachRemaining(chunk -> bytes.addAndGet(chunk.length));
+
+        assertThat(bytes.get() / 100_000.0).isLessThan(6.5);
+    }
+
+    @Test
+    void keepsACommitThatItsSenderNeverHeardOfUntilTheLongFloorPasses() {
+        commit(10, 20, 0);
+
+        ledger.raiseFloors(100, 0);
+        assertThat(ledger.commitTimeOf(id(10))).isEqualTo(20);
+
+        ledger.raiseFloors(100, 100);
+        assertThat(ledger.voteOn(new AttemptId(id(10), 1))).isEqualTo(new Vote.Expired());
+    }
+
+    @Test
+    void aDenialBindsOnlyItsOwnAttemptAndAFenceBindsAll() {
+        ledger.recordDenial(new AttemptId(id(10), 1), Denial.Reason.CONFLICT);
+        assertThat(ledger.voteOn(new AttemptId(id(10), 1))).isEqualTo(new Vote.No(Denial.of(Denial.Reason.CONFLICT)));
+        assertThat(ledger.voteOn(new AttemptId(id(10), 2))).isNull();
+
+        ledger.recordFence(id(10));
+        assertThat(ledger.voteOn(new AttemptId(id(10), 2))).isEqualTo(new Vote.No(Denial.of(Denial.Reason.FENCED)));
+    }
+
+    private void commit(long birth, long time, long heardThrough) {
+        ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, heardThrough, List.of()), time);
+    }
+
+    private static TxId id(long birth) {
+        return new TxId(0, 7, birth);
+    }
+}

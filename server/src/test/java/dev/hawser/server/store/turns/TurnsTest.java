@@ -1,0 +1,118 @@
+package dev.hawser.server.store.turns;
+
+import static dev.hawser.server.store.state.ScriptedGroup.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.ScriptedGroup;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TurnsTest {
+    private static final Key HOT = Key.of("hot");
+    private static final Key OTHER = Key.of("other");
+
+    private final ScriptedGroup group = new ScriptedGroup();
+    private final List<TxId> granted = new ArrayList<>();
+    private final List<Command.Validate> admitted = new ArrayList<>();
+    private long now;
+    private final Turns turns = new Turns(group.state(), new Turns.Host() {
+        @Override
+        public long nowMicros() {
+            return now;
+        }
+
+        @Override
+        public Iterable<Command.Validate> admitted() {
+            return admitted;
+        }
+
+        @Override
+        public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
+            granted.add(request.id());
+        }
+    });
+
+    @Test
+    void turnsComeOldestFirstAndOnlyOnceThePreviousAttemptIsApplied() {
+        Attempt first = increment();
+        Attempt second = increment();
+        Attempt third = increment();
+        queue(first);
+        queue(third);
+        queue(second);
+
+        turns.leave(first.id(), 1);
+        admitted.add(new Command.Validate(List.of(1), first, true));
+        turns.grantReady();
+        assertThat(granted).containsExactly(first.id());
+
+        admitted.clear();
+        turns.grantReady();
+        assertThat(granted).containsExactly(first.id(), second.id());
+    }
+
+    @Test
+    void aWaitingWideTransactionHoldsOffYoungerWritersOfAnythingItReads() {
+        queue(increment());
+        queue(group.attempt(HOT, OTHER, put(HOT)));
+
+        assertThat(turns.holdOff(group.attempt(put(OTHER)), false)).isNotNull();
+        assertThat(turns.holdOff(group.attempt(put(Key.of("unrelated"))), false))
+                .isNull();
+    }
+
+    @Test
+    void blindWritersAreNotHeldOffByABlindWritersTurn() {
+        queue(group.attempt(put(HOT)));
+
+        assertThat(turns.holdOff(group.attempt(put(HOT)), false)).isNull();
+    }
+
+    @Test
+    void anOlderTransactionPreemptsAYoungerTurnAfterAShortGrace() {
+        Attempt older = increment();
+        Attempt younger = increment();
+        queue(younger);
+        queue(older);
+        assertThat(granted).containsExactly(younger.id());
+
+        now += Micros.ofMillis(20);
+        turns.grantReady();
+
+        assertThat(granted).containsExactly(younger.id(), older.id());
+        assertThat(turns.holdOff(younger, false)).isNotNull();
+    }
+
+    @Test
+    void aTurnThatIsNotRenewedLapses() {
+        queue(increment());
+        now += Micros.ofSeconds(2);
+        Attempt next = increment();
+        queue(next);
+
+        turns.dropLapsed();
+        turns.grantReady();
+
+        assertThat(granted).endsWith(next.id());
+    }
+
+    private Attempt increment() {
+        return group.attempt(HOT, put(HOT));
+    }
+
+    private void queue(Attempt attempt) {
+        turns.queue(
+                new Mailbox(1, Mailbox.Kind.LANE, 0),
+                new ToGroup.QueueForTurn(0, attempt.id(), 1, attempt.rank(), "", Claim.of(attempt)));
+        turns.grantReady();
+    }
+}
