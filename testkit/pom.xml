@@ -20,5 +20,16 @@
       <groupId>dev.hawser</groupId>
       <artifactId>hawser-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
+      <artifactId>hawser-launch</artifactId>
+      <exclusions>
+        <!-- An application's tests bring their own logging. -->
+        <exclusion>
+          <groupId>org.slf4j</groupId>
+          <artifactId>slf4j-simple</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package dev.hawser.launch;
 
+import dev.hawser.server.host.Founder;
 import dev.hawser.server.host.config.ServerConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,19 +22,35 @@ public record ClusterFolder(Path path) {
     /** Writes the configurations, and founds the cluster in its servers' data folders. */
     public static ClusterFolder create(Path path, ClusterPlan plan) {
         var folder = new ClusterFolder(path.toAbsolutePath());
-        if (!folder.ids().isEmpty()) {
-            throw new IllegalArgumentException(path + " already holds a cluster");
+        if (Files.exists(folder.serverFolder(1)) || folder.security().isPresent()) {
+            throw new IllegalArgumentException(path + " already holds a cluster, or part of one. Name another folder.");
         }
+        try {
+            folder.fill(plan);
+            return folder;
+        } catch (RuntimeException failure) {
+            folder.delete();
+            throw failure;
+        }
+    }
+
+    private void fill(ClusterPlan plan) {
         if (plan.secured) {
-            TrialSecurity.create(folder.securityFolder(), List.of());
+            TrialSecurity.create(securityFolder(), List.of());
         }
         Map<Integer, String> addresses = new TreeMap<>();
         for (int id = 1; id <= plan.servers + plan.gateways; id++) {
             addresses.put(
                     id, plan.firstPort == 0 ? FreePorts.nextAddress() : FreePorts.loopback(plan.firstPort + id - 1));
         }
-        addresses.keySet().forEach(id -> folder.writeConfig(id, plan, addresses, id <= plan.servers));
-        return folder;
+        addresses.keySet().forEach(id -> writeConfig(id, plan, addresses, id <= plan.servers));
+        Founder.found(config(1), plan.replicas, plan.groups, Map.of(), plan.forRestore);
+    }
+
+    /** Deletes the cluster's own files, and leaves whatever else the folder holds. */
+    public void delete() {
+        ids().forEach(id -> Folders.delete(serverFolder(id)));
+        Folders.delete(securityFolder());
     }
 
     /** Returns the ids of the servers that have a configuration, in order. */

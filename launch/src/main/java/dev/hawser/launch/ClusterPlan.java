@@ -26,6 +26,7 @@ public final class ClusterPlan {
     int gateways;
     int firstPort;
     boolean secured;
+    boolean forRestore;
     Router router = (from, to, address) -> address;
 
     private ClusterPlan(int servers) {
@@ -59,15 +60,21 @@ public final class ClusterPlan {
         return this;
     }
 
-    /** Uses consecutive ports from this one, in place of any that are free. */
+    /** Uses consecutive ports from this one, or with 0 any that are free. */
     public ClusterPlan firstPort(int port) {
-        firstPort = atLeast(1, port, "the first port");
+        firstPort = atLeast(0, port, "the first port");
         return this;
     }
 
     /** Turns on TLS and tokens, with certificates and keys made for the occasion. */
     public ClusterPlan secured() {
         secured = true;
+        return this;
+    }
+
+    /** Founds a cluster that serves nothing until a backup has been restored into it. */
+    public ClusterPlan forRestore() {
+        forRestore = true;
         return this;
     }
 

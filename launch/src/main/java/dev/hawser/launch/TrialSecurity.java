@@ -11,6 +11,7 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.server.host.config.SecurityConfig;
+import dev.hawser.server.host.security.TokenClaims;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A folder of certificates and keys for trying security out: an authority, a servers' certificate, a token signer. */
 public record TrialSecurity(Path folder) {
@@ -78,13 +80,14 @@ public record TrialSecurity(Path folder) {
 
     /** Signs a token. A grant is a right and a pattern of share names, such as {@code write:yard/*}. */
     public String token(String subject, Duration life, String... grants) {
+        Stream.of(grants).forEach(TokenClaims::parseGrant);
         try {
             ECKey signer = ECKey.parse(Files.readString(signerFile()));
             var claims = new JWTClaimsSet.Builder()
                     .subject(subject)
                     .audience(SecurityConfig.DEFAULT_AUDIENCE)
                     .expirationTime(Date.from(Instant.now().plus(life)))
-                    .claim("hawser", List.of(grants))
+                    .claim(TokenClaims.GRANTS, List.of(grants))
                     .build();
             var token = new SignedJWT(
                     new JWSHeader.Builder(JWSAlgorithm.ES256)

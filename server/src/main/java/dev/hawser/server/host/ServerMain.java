@@ -1,14 +1,53 @@
 package dev.hawser.server.host;
 
 import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.host.config.StartupException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The server process. Its one argument is its configuration file. */
+/** The server process. */
 public final class ServerMain {
+    /** The exit status after a mistake that a restart does not mend. */
+    public static final int WRONG_CONFIGURATION = 78;
+
+    private static final int FAILED = 70;
+
     private ServerMain() {}
 
-    public static void main(String[] arguments) {
-        Logging.configure(ServerConfig.load(Path.of(arguments[0]), Map.of()).logLevel());
+    /** Runs the server whose configuration file is the one argument. */
+    public static void main(String[] arguments) throws InterruptedException {
+        try {
+            run(ServerConfig.load(Path.of(arguments[0]), Map.of()));
+        } catch (StartupException mistake) {
+            System.err.println(mistake.getMessage());
+            System.exit(WRONG_CONFIGURATION);
+        }
+    }
+
+    /** Runs a server until the process is told to end, and never returns. */
+    public static void run(ServerConfig config) throws InterruptedException {
+        Logging.configure(config.logLevel());
+        Logger log = LoggerFactory.getLogger(ServerMain.class);
+        // State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
+        Consumer<Throwable> halt = failure -> {
+            try {
+                log.error("Server {} halts, and the others carry on without it", config.id(), failure);
+            } finally {
+                Runtime.getRuntime().halt(FAILED);
+            }
+        };
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt.accept(failure));
+        HostedServer server = HostedServer.start(config, halt);
+        Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "hawser-stop"));
+        log.info(
+                "Server {} listens on {} {} security, with its data in {}",
+                config.id(),
+                config.listen(),
+                config.security() == null ? "without" : "with",
+                config.data());
+        Thread.currentThread().join();
     }
 }

@@ -38,7 +38,8 @@ public final class Endpoint implements AutoCloseable {
                 .mapToObj(index -> new NettyLoop("server-" + id + "-" + index, failures::add))
                 .toList();
         ServerTls tls = config.security() == null ? null : new ServerTls(config.security());
-        mesh = new NettyMesh(config, loops, tls);
+        mesh = new NettyMesh(config, loops.get(0), tls);
+        loops.subList(1, 3).forEach(mesh::addLoop);
         var lanes = new Lanes(config.gateway() ? loops.subList(1, 3) : List.of(), (lane, link) -> new Echo(link));
         port = new Port(config, loops.get(0), new Port.Services(mesh, lanes, tls, false, Duration.ofSeconds(2)));
     }

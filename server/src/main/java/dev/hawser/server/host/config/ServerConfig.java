@@ -1,6 +1,7 @@
 package dev.hawser.server.host.config;
 
 import dev.hawser.net.channel.Addresses;
+import dev.hawser.server.directory.Member;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public record ServerConfig(
         int maxConnections,
         @Nullable String monitor,
         String logLevel,
+        Tuning tuning,
         @Nullable SecurityConfig security) {
     public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
 
@@ -52,6 +54,7 @@ public record ServerConfig(
         String listen = settings.address("listen").orElse(DEFAULT_ADDRESS);
         int cores = Runtime.getRuntime().availableProcessors();
         int defaultThreads = Math.max(1, Math.min(4, cores / 4));
+        int maxConnections = settings.number("limits.connections", 1, 1_000_000, 20_000);
         var config = new ServerConfig(
                 settings.number("id", 1, MAX_ID, 1),
                 listen,
@@ -64,13 +67,19 @@ public record ServerConfig(
                 settings.addressesById("routes"),
                 settings.number("threads.store", 1, MAX_THREADS, defaultThreads),
                 settings.number("threads.gateway", 1, MAX_THREADS, defaultThreads),
-                settings.number("limits.connections", 1, 1_000_000, 20_000),
+                maxConnections,
                 settings.address("monitor.listen").orElse(null),
                 settings.choice("log.level", "info", List.of("error", "warn", "info", "debug", "trace")),
+                Tuning.from(settings, maxConnections),
                 SecurityConfig.isWanted(settings) ? SecurityConfig.from(settings) : null);
         config.checkExposure(settings);
         settings.finish();
         return config;
+    }
+
+    /** Returns this server as the directory lists it. */
+    public Member member() {
+        return new Member(id, advertise, store, gateway, zone);
     }
 
     private void checkExposure(Settings settings) {

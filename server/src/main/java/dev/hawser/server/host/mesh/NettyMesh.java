@@ -13,10 +13,10 @@ import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.security.ServerTls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,23 +27,29 @@ public final class NettyMesh implements Mesh {
 
     private final int self;
     private final String ownAddress;
-    private final List<NettyLoop> loops;
+    private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
     private final @Nullable ServerTls tls;
     private final AddressBook addressBook;
     private final MeshCounters counters = new MeshCounters();
-    private final Map<Loop, Sender> senders = new HashMap<>();
+    private final Map<Loop, Sender> senders = new ConcurrentHashMap<>();
     private final Map<Integer, Inbox> inboxes = new ConcurrentHashMap<>();
     private final AtomicLong bytesFromOtherThreads = new AtomicLong();
     private volatile long clusterId;
 
-    /** Makes a mesh whose sockets are served by the loops, which never block. */
-    public NettyMesh(ServerConfig config, List<NettyLoop> loops, @Nullable ServerTls tls) {
+    /** Makes a mesh. The first loop takes the messages of senders that don't yet know better. */
+    public NettyMesh(ServerConfig config, NettyLoop firstLoop, @Nullable ServerTls tls) {
         this.self = config.id();
         this.ownAddress = config.advertise();
-        this.loops = List.copyOf(loops);
+
         this.tls = tls;
         this.addressBook = new AddressBook(config.seeds(), config.routes());
-        loops.forEach(loop -> senders.put(loop, new Sender(this, loop)));
+        addLoop(firstLoop);
+    }
+
+    /** Gives a loop, which must never block, sockets of its own. */
+    public void addLoop(NettyLoop loop) {
+        loops.add(loop);
+        senders.put(loop, new Sender(this, loop));
     }
 
     @Override
@@ -62,7 +68,8 @@ public final class NettyMesh implements Mesh {
             }
             return;
         }
-        Sender sender = senders.get(NettyLoop.current());
+        NettyLoop current = NettyLoop.current();
+        Sender sender = current == null ? null : senders.get(current);
         if (sender != null) {
             sender.send(to.server(), tag, message);
         } else {

@@ -8,12 +8,15 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -22,11 +25,17 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  * <p>Clients and servers share a port, so a certificate is optional in the handshake and demanded of whoever then claims
  * to be a server. An authority may sign other things too, so a server's certificate must also name {@link #SERVER_URI}.
  */
-public final class ServerTls {
+public final class ServerTls implements AutoCloseable {
     /** The subject alternative name that makes a certificate a server's. */
     public static final String SERVER_URI = "urn:hawser:server";
 
     private static final int URI_NAME_TYPE = 6;
+
+    private static final int HANDSHAKE_THREADS = 2;
+
+    /** Keeps signatures off the loops. Each connection has at most one task waiting, which bounds the queue. */
+    private final ExecutorService handshakes =
+            Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("hawser-tls", true));
 
     private final SslContext accepting;
     private final SslContext connecting;
@@ -58,11 +67,16 @@ public final class ServerTls {
     }
 
     public SslHandler newAcceptingHandler(ByteBufAllocator allocator) {
-        return accepting.newHandler(allocator);
+        return accepting.newHandler(allocator, handshakes);
     }
 
     public SslHandler newConnectingHandler(ByteBufAllocator allocator) {
-        return connecting.newHandler(allocator);
+        return connecting.newHandler(allocator, handshakes);
+    }
+
+    @Override
+    public void close() {
+        handshakes.shutdownNow();
     }
 
     /** Tells whether the other end of a channel, whose TLS handshake is done, has proved that it is a server. */

@@ -1,0 +1,87 @@
+package dev.hawser.cli;
+
+import dev.hawser.Hawser;
+import dev.hawser.HawserBuilder;
+import dev.hawser.launch.ClusterFolder;
+import dev.hawser.server.host.config.ServerConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a command reaches a cluster. With no options it finds the one that {@code hawser cluster up} started here. */
+public final class ConnectOptions {
+    @Option(
+            names = {"-c", "--connect"},
+            paramLabel = "ADDRESSES",
+            defaultValue = "${env:HAWSER_CONNECT}",
+            description = "Gateways as host:port, separated by commas. Without it or HAWSER_CONNECT: the local"
+                    + " cluster, or else " + ServerConfig.DEFAULT_ADDRESS + ".")
+    private @Nullable String addresses;
+
+    @Option(
+            names = "--trust",
+            paramLabel = "PEM",
+            defaultValue = "${env:HAWSER_TRUST}",
+            description = "Use TLS, and trust this authority. Also HAWSER_TRUST.")
+    private @Nullable Path trust;
+
+    @Option(names = "--tls", description = "Use TLS, and trust the authorities that the JVM trusts.")
+    private boolean tls;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:HAWSER_TOKEN_FILE}",
+            description = "Present the token in this file, which is read again for each renewal. Also"
+                    + " HAWSER_TOKEN_FILE.")
+    private @Nullable Path tokenFile;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait for the cluster.")
+    private int timeoutSeconds = 10;
+
+    public Hawser connect() {
+        return builder().connect();
+    }
+
+    public HawserBuilder builder() {
+        Duration timeout = Duration.ofSeconds(timeoutSeconds);
+        HawserBuilder builder = addresses == null ? localBuilder() : Hawser.builder(addresses);
+        if (trust != null) {
+            builder.trust(trust);
+        } else if (tls) {
+            builder.tls();
+        }
+        if (tokenFile != null) {
+            presentToken(builder, tokenFile);
+        }
+        return builder.connectTimeout(timeout).deadline(timeout);
+    }
+
+    private static HawserBuilder localBuilder() {
+        var local = new ClusterFolder(Path.of(ClusterCommand.DEFAULT_FOLDER));
+        if (local.ids().isEmpty()) {
+            return Hawser.builder(ServerConfig.DEFAULT_ADDRESS);
+        }
+        HawserBuilder builder = Hawser.builder(String.join(",", local.clientAddresses()));
+        local.security()
+                .ifPresent(security -> presentToken(builder.trust(security.authority()), security.adminTokenFile()));
+        return builder;
+    }
+
+    private static void presentToken(HawserBuilder builder, Path file) {
+        // Read once now, so that a wrong name is reported as such and not as a failure to connect.
+        readToken(file);
+        builder.token(() -> readToken(file));
+    }
+
+    private static String readToken(Path file) {
+        try {
+            return Files.readString(file).strip();
+        } catch (IOException unreadable) {
+            throw new IllegalArgumentException("Cannot read a token from " + file + ": " + unreadable, unreadable);
+        }
+    }
+}

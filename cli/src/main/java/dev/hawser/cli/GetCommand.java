@@ -1,0 +1,68 @@
+package dev.hawser.cli;
+
+import dev.hawser.Hawser;
+import dev.hawser.ShareInspector;
+import dev.hawser.ShareInspector.Item;
+import dev.hawser.Snapshot;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "get",
+        header = "Print the shares' names, or the objects of a share, of a collection or at a key.",
+        description =
+                "Objects are printed one to a line: collection, key and JSON, with tabs between. A single object is"
+                        + " printed as its JSON alone. All are from one snapshot, which holds every commit confirmed before.")
+final class GetCommand extends PrintingCommand {
+    @Mixin
+    private final ConnectOptions cluster = new ConnectOptions();
+
+    @Parameters(index = "0", arity = "0..1", paramLabel = "SHARE", description = "A share, such as yard/A.")
+    private @Nullable String share;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "COLLECTION", description = "One of its collections.")
+    private @Nullable String collection;
+
+    @Parameters(index = "2", arity = "0..1", paramLabel = "KEY", description = "A key in that collection.")
+    private @Nullable String key;
+
+    @Override
+    public Integer call() {
+        try (Hawser hawser = cluster.connect()) {
+            if (share == null) {
+                hawser.list("").forEach(out()::println);
+            } else {
+                ShareInspector inspector = hawser.open(share).inspector();
+                print(inspector, hawser.snapshot());
+            }
+            return 0;
+        }
+    }
+
+    private void print(ShareInspector inspector, Snapshot snapshot) {
+        List<String> collections = inspector.collections(snapshot);
+        if (collection != null && !collections.contains(collection)) {
+            throw new IllegalArgumentException(
+                    share + " has nothing in a collection '" + collection + "'. It has " + collections + ".");
+        }
+        if (collection != null && key != null) {
+            Item item = inspector.item(snapshot, collection, key);
+            if (item == null) {
+                throw new IllegalArgumentException(collection + " in " + share + " has no key '" + key + "'.");
+            }
+            out().println(item.json());
+            return;
+        }
+        for (String shown : collection == null ? collections : List.of(collection)) {
+            inspector.items(snapshot, shown).forEach(item -> out().println(toLine(item)));
+        }
+    }
+
+    static String toLine(Item item) {
+        return item.collection() + '\t' + item.key() + '\t' + Objects.toString(item.json(), "deleted");
+    }
+}

@@ -1,0 +1,82 @@
+package dev.hawser.cli;
+
+import dev.hawser.HawserException;
+import dev.hawser.server.host.Logging;
+import dev.hawser.server.host.ServerMain;
+import dev.hawser.server.host.config.StartupException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command line. */
+@Command(
+        name = "hawser",
+        description = "Live shared objects with optimistic, strictly serializable transactions.",
+        footer = "%nTo try it: hawser cluster up, then hawser status. Every command has --help.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        usageHelpWidth = 110,
+        scope = ScopeType.INHERIT,
+        versionProvider = HawserCommand.Version.class,
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            ClusterCommand.class,
+            InitCommand.class,
+            ServerCommand.class,
+            SecurityCommand.class,
+            GetCommand.class,
+            WatchCommand.class,
+            ResolveCommand.class,
+        })
+public final class HawserCommand {
+    private HawserCommand() {}
+
+    public static void main(String[] arguments) {
+        Logging.configure("warn");
+        System.exit(commandLine().execute(arguments));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new HawserCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((mistake, arguments) -> explain(mistake))
+                .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
+    }
+
+    private static int explain(ParameterException mistake) {
+        CommandLine command = mistake.getCommandLine();
+        command.getErr().println(mistake.getMessage());
+        if (!CommandLine.UnmatchedArgumentException.printSuggestions(mistake, command.getErr())
+                && !command.getSubcommands().isEmpty()) {
+            command.usage(command.getErr());
+        } else {
+            command.getErr()
+                    .printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    /** Prints the message alone of a failure that was worded for the user, and leaves the stack trace to any other. */
+    private static int explain(Exception failure, CommandLine command) throws Exception {
+        boolean worded = failure instanceof StartupException
+                || failure instanceof HawserException
+                || failure instanceof IllegalArgumentException
+                || failure instanceof IllegalStateException;
+        if (!worded || failure.getMessage() == null || System.getenv("HAWSER_DEBUG") != null) {
+            throw failure;
+        }
+        command.getErr().println("hawser: " + failure.getMessage());
+        return failure instanceof StartupException ? ServerMain.WRONG_CONFIGURATION : CommandLine.ExitCode.SOFTWARE;
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = HawserCommand.class.getPackage().getImplementationVersion();
+            return new String[] {"Hawser " + Objects.toString(version, "(unpackaged)") + " on Java " + Runtime.version()
+            };
+        }
+    }
+}

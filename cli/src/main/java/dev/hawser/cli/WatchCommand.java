@@ -1,0 +1,72 @@
+package dev.hawser.cli;
+
+import dev.hawser.Changes;
+import dev.hawser.ConnectionState;
+import dev.hawser.Hawser;
+import dev.hawser.Share;
+import dev.hawser.Snapshot;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "watch",
+        header = "Print the objects of some shares as they change, until interrupted.",
+        description = "Each line has the cluster time, share, collection, key and JSON, with tabs between. Lines with"
+                + " one time are one snapshot's changes: whole commits, merged if they came close together.")
+final class WatchCommand extends PrintingCommand {
+    @Mixin
+    private final ConnectOptions cluster = new ConnectOptions();
+
+    @Parameters(arity = "1..*", paramLabel = "SHARE", description = "The shares to watch.")
+    private @Nullable List<String> names;
+
+    @Option(names = "--all", description = "Begin with every object as it is now.")
+    private boolean all;
+
+    @Option(names = "--lines", paramLabel = "N", description = "End once this many lines have been printed.")
+    private @Nullable Long maxLines;
+
+    private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
+    private boolean started;
+    private boolean closed;
+    private long lines;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        try (Hawser hawser = cluster.connect()) {
+            List<Share> shares = hawser.open(Objects.requireNonNull(names));
+            // Each subscription has at most one call waiting, which bounds the queue.
+            hawser.watch(calls::add, (snapshot, changes) -> print(shares, snapshot, changes));
+            hawser.watchState(calls::add, this::print);
+            while (!closed && !out().checkError() && (maxLines == null || lines < maxLines)) {
+                calls.take().run();
+            }
+            return closed ? 1 : 0;
+        }
+    }
+
+    private void print(List<Share> shares, Snapshot snapshot, Changes changes) {
+        if (started || all) {
+            for (Share share : shares) {
+                for (var item : share.inspector().changedItems(snapshot, changes)) {
+                    out().println(snapshot.time() + "\t" + share.name() + "\t" + GetCommand.toLine(item));
+                    lines++;
+                }
+            }
+        }
+        started = true;
+    }
+
+    private void print(ConnectionState state) {
+        closed = state == ConnectionState.CLOSED;
+        err().println("-- " + state.name().toLowerCase(Locale.ROOT));
+    }
+}

@@ -1,0 +1,45 @@
+package dev.hawser.server.host;
+
+import dev.hawser.replication.world.FileDisk;
+import dev.hawser.server.Server;
+import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.host.config.StartupException;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Creates a cluster. That is always an operator's decision: empty disks alone could be a cluster that lost its data. */
+public final class Founder {
+    private Founder() {}
+
+    /**
+     * Writes a new cluster's directory to one server's empty data folder. Its members are that server and its seeds.
+     *
+     * @param groups how many groups hold shares, or 0 for the default
+     * @param zones the zones of the other members by id, as far as they have any
+     * @throws StartupException if the folder is in use, or the numbers don't fit together
+     */
+    public static Founding found(
+            ServerConfig config, int replicas, int groups, Map<Integer, String> zones, boolean forRestore) {
+        Map<Integer, Member> members = new TreeMap<>();
+        config.seeds()
+                .forEach((id, address) ->
+                        members.put(id, new Member(id, address, true, true, zones.getOrDefault(id, ""))));
+        members.put(config.id(), config.member());
+        try {
+            long cluster = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+            var founding = new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore);
+            try (FileDisk disk = FileDisk.lock(config.data())) {
+                Server.found(disk, founding);
+            }
+            return founding;
+        } catch (IOException | IllegalArgumentException | IllegalStateException wrong) {
+            throw new StartupException(
+                    "Cannot create a cluster in " + config.data() + ": " + wrong.getMessage(), wrong);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.hawser.server.host;
+
+import dev.hawser.net.NettyLoop;
+import dev.hawser.replication.world.FileDisk;
+import dev.hawser.server.Server;
+import dev.hawser.server.ServerSettings;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.host.config.SecurityConfig;
+import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.host.config.StartupException;
+import dev.hawser.server.host.monitor.Monitor;
+import dev.hawser.server.host.monitor.ServerMetrics;
+import dev.hawser.server.host.port.Lanes;
+import dev.hawser.server.host.port.Port;
+import dev.hawser.server.host.security.JwtAuthenticator;
+import dev.hawser.server.host.security.ServerTls;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running server, with everything that was opened for it. */
+public final class HostedServer {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedServer.class);
+    private static final int STOP_TIMEOUT_SECONDS = 15;
+
+    /** What to close, the last opened first. */
+    private final Deque<AutoCloseable> opened;
+
+    private final Server server;
+
+    private HostedServer(Server server, Deque<AutoCloseable> opened) {
+        this.server = server;
+        this.opened = opened;
+    }
+
+    /**
+     * Reads the data folder and starts listening.
+     *
+     * @param onFailure hears of a bug or a failed disk, after which the server must not go on
+     * @throws StartupException if something is wrong that an operator can mend
+     */
+    public static HostedServer start(ServerConfig config, Consumer<Throwable> onFailure) {
+        Deque<AutoCloseable> opened = new ArrayDeque<>();
+        try {
+            return new HostedServer(assemble(config, onFailure, opened), opened);
+        } catch (IOException failure) {
+            closeAll(opened);
+            throw new StartupException(
+                    "Cannot use the data folder " + config.data() + ": " + failure.getMessage(), failure);
+        } catch (RuntimeException failure) {
+            closeAll(opened);
+            throw failure;
+        }
+    }
+
+    private static Server assemble(ServerConfig config, Consumer<Throwable> onFailure, Deque<AutoCloseable> opened)
+            throws IOException {
+        SecurityConfig security = config.security();
+        ServerTls tls = security == null ? null : keep(opened, new ServerTls(security));
+        Authenticator authenticator =
+                security == null ? Authenticator.ALLOW_ALL : keep(opened, new JwtAuthenticator(security));
+        FileDisk disk = keep(opened, FileDisk.lock(config.data()));
+        RealWorld world = keep(opened, new RealWorld(config, disk, tls, onFailure));
+        Server server = Server.start(settings(config), world, authenticator);
+        keep(opened, () -> await(server.halt()));
+
+        var lanes = new Lanes(server.lanes().stream().map(NettyLoop.class::cast).toList(), server::accept);
+        var services = new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE);
+        Port port = keep(opened, new Port(config, world.networkLoop(), services));
+        if (config.monitor() != null) {
+            var metrics = new ServerMetrics(server, port, world.mesh().counters(), world.loops(), config.data());
+            keep(opened, metrics);
+            keep(opened, new Monitor(config.monitor(), metrics::scrape, world::isResponsive, server::isReady));
+        }
+        return server;
+    }
+
+    private static ServerSettings settings(ServerConfig config) {
+        List<Integer> seeds =
+                config.seeds().keySet().stream().filter(id -> id != config.id()).toList();
+        return ServerSettings.of(config.member(), seeds)
+                .withLoops(config.storeThreads(), config.gatewayThreads())
+                .withStore(config.tuning().store())
+                .withGateway(config.tuning().gateway());
+    }
+
+    /** Tells whether the server has joined its cluster and caught up. */
+    public boolean isReady() {
+        return server.isReady();
+    }
+
+    /** Hands over leadership, sends clients elsewhere, and ends. Blocks, and must not be called on a loop. */
+    public synchronized void stop() {
+        if (!opened.isEmpty()) {
+            opened.push(() -> await(server.stop()));
+        }
+        halt();
+    }
+
+    /** Ends without a word to anyone, much as a crash would. Blocks, and must not be called on a loop. */
+    public synchronized void halt() {
+        closeAll(opened);
+    }
+
+    private static <T extends AutoCloseable> T keep(Deque<AutoCloseable> opened, T resource) {
+        opened.push(resource);
+        return resource;
+    }
+
+    private static void await(CompletableFuture<Void> ended) {
+        ended.orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    }
+
+    private static void closeAll(Deque<AutoCloseable> opened) {
+        while (!opened.isEmpty()) {
+            try {
+                opened.pop().close();
+            } catch (Exception failure) {
+                LOG.warn("A part of the server did not stop cleanly", failure);
+            }
+        }
+    }
+}

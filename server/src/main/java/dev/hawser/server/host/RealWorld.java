@@ -1,0 +1,117 @@
+package dev.hawser.server.host;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.server.World;
+import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.host.mesh.NettyMesh;
+import dev.hawser.server.host.security.ServerTls;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The threads, sockets and files of one server. */
+final class RealWorld implements World, AutoCloseable {
+    private static final String BLOCKING_PREFIX = "disk";
+    private static final int HEALTH_TIMEOUT_SECONDS = 5;
+
+    private final int server;
+    private final Disk disk;
+    private final Consumer<Throwable> onFailure;
+    private final Map<String, NettyLoop> loops = new LinkedHashMap<>();
+    private final NettyLoop networkLoop;
+    private final NettyMesh mesh;
+
+    RealWorld(ServerConfig config, Disk disk, @Nullable ServerTls tls, Consumer<Throwable> onFailure) {
+        this.server = config.id();
+        this.disk = disk;
+        this.onFailure = onFailure;
+        this.networkLoop = newLoop("network");
+        this.mesh = new NettyMesh(config, networkLoop, tls);
+    }
+
+    @Override
+    public Loop loop(String name) {
+        NettyLoop loop = newLoop(name);
+        if (!name.startsWith(BLOCKING_PREFIX)) {
+            mesh.addLoop(loop);
+        }
+        return loop;
+    }
+
+    private NettyLoop newLoop(String name) {
+        var loop = new NettyLoop("h" + server + "-" + name, onFailure);
+        invariant(loops.put(name, loop) == null, "two loops are named %s", name);
+        return loop;
+    }
+
+    /** Returns the loop that accepts connections. */
+    NettyLoop networkLoop() {
+        return networkLoop;
+    }
+
+    Map<String, NettyLoop> loops() {
+        return Collections.unmodifiableMap(loops);
+    }
+
+    /** Tells whether every loop gets round to a new task soon. A hung disk fails this too. Blocks. */
+    boolean isResponsive() {
+        return CompletableFuture.allOf(loops.values().stream()
+                        .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> true)
+                .completeOnTimeout(false, HEALTH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    @Override
+    public NettyMesh mesh() {
+        return mesh;
+    }
+
+    @Override
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public void joinCluster(long cluster) {
+        mesh.joinCluster(cluster);
+    }
+
+    @Override
+    public void locate(int server, String address) {
+        mesh.locate(server, address);
+    }
+
+    @Override
+    public Usage usage() {
+        Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        long liveHeapBytes = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP)
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(Objects::nonNull)
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
+        return new Usage(Micros.of(cpu), liveHeapBytes);
+    }
+
+    @Override
+    public void close() {
+        loops.values().forEach(NettyLoop::close);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.hawser.server.host.config;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.store.StoreSettings;
+import java.util.concurrent.TimeUnit;
+
+/** The settings of the store and the gateway that a configuration can change. */
+public record Tuning(StoreSettings store, GatewaySettings gateway) {
+    private static final int MAX_RETENTION_SECONDS = 30 * 24 * 3600;
+
+    static Tuning from(Settings settings, int maxConnections) {
+        StoreSettings store = StoreSettings.DEFAULT;
+        GatewaySettings gateway = GatewaySettings.DEFAULT;
+        long outcomesMicros = retention(settings, "retention.outcomes-seconds", store.shortRetentionMicros());
+        long unheardMicros = retention(settings, "retention.unheard-outcomes-seconds", store.longRetentionMicros());
+        long deletesMicros = retention(settings, "retention.deletes-seconds", store.deleteRetentionMicros());
+        if (unheardMicros < outcomesMicros) {
+            settings.reject("retention.unheard-outcomes-seconds", "must be at least 'retention.outcomes-seconds'");
+        }
+        int beatMillis = settings.number("gateway.beat-millis", 1, 1_000, (int) (gateway.beatMicros() / 1_000));
+        return new Tuning(
+                new StoreSettings(
+                        outcomesMicros,
+                        unheardMicros,
+                        deletesMicros,
+                        store.parkAfterMicros(),
+                        store.feedTailBytes(),
+                        store.chunkBytes()),
+                gateway.withBeat(Micros.ofMillis(beatMillis))
+                        .withRetentions(deletesMicros, gateway.idleShareMicros())
+                        .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));
+    }
+
+    private static long retention(Settings settings, String key, long defaultMicros) {
+        int defaultSeconds = (int) TimeUnit.MICROSECONDS.toSeconds(defaultMicros);
+        return Micros.ofSeconds(settings.number(key, 1, MAX_RETENTION_SECONDS, defaultSeconds));
+    }
+}

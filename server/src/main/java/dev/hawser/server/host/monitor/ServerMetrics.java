@@ -1,0 +1,62 @@
+package dev.hawser.server.host.monitor;
+
+import dev.hawser.net.NettyLoop;
+import dev.hawser.server.Server;
+import dev.hawser.server.host.mesh.MeshCounters;
+import dev.hawser.server.host.port.Port;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** A server's meters. All are read when scraped, so the commit path pays nothing for them. */
+public final class ServerMetrics implements AutoCloseable {
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final JvmGcMetrics collections = new JvmGcMetrics();
+
+    public ServerMetrics(Server server, Port port, MeshCounters mesh, Map<String, NettyLoop> loops, Path data) {
+        Stream.of(
+                        collections,
+                        new JvmMemoryMetrics(),
+                        new ProcessorMetrics(),
+                        new UptimeMetrics(),
+                        new FileDescriptorMetrics(),
+                        new DiskSpaceMetrics(data.toFile()))
+                .forEach(binder -> binder.bindTo(registry));
+        Gauge.builder("hawser.ready", () -> server.isReady() ? 1 : 0).register(registry);
+        Gauge.builder("hawser.connections", port::clients).register(registry);
+        loops.forEach((name, loop) -> Gauge.builder("hawser.loop.backlog", loop::backlog)
+                .tag("loop", name)
+                .register(registry));
+        count("hawser.mesh.sent", mesh.sent());
+        count("hawser.mesh.sent.bytes", mesh.sentBytes());
+        count("hawser.mesh.dropped", mesh.dropped());
+        count("hawser.mesh.misrouted", mesh.misrouted());
+        count("hawser.mesh.failed.connections", mesh.failedConnections());
+    }
+
+    /** Returns every meter in Prometheus's text format. It may block. */
+    public synchronized String scrape() {
+        return registry.scrape();
+    }
+
+    private void count(String name, LongAdder counter) {
+        FunctionCounter.builder(name, counter, LongAdder::sum).register(registry);
+    }
+
+    @Override
+    public void close() {
+        collections.close();
+        registry.close();
+    }
+}

@@ -1,0 +1,94 @@
+package dev.hawser.server.host.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.host.config.SecurityConfig;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks signed tokens on threads of its own, as a signature takes a millisecond and fetching keys much longer. */
+public final class JwtAuthenticator implements Authenticator, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(JwtAuthenticator.class);
+    private static final int THREADS = 2;
+    private static final int MAX_WAITING = 4_096;
+
+    private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+    private final AtomicBoolean keysMissing = new AtomicBoolean();
+    private final ExecutorService checkers = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_WAITING),
+            new DefaultThreadFactory("hawser-tokens", true));
+
+    public JwtAuthenticator(SecurityConfig config) {
+        processor.setJWSKeySelector(TokenKeys.at(config.tokenKeys()));
+        processor.setJWSTypeVerifier(
+                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+                config.tokenAudience(),
+                config.tokenIssuer() == null
+                        ? null
+                        : new JWTClaimsSet.Builder()
+                                .issuer(config.tokenIssuer())
+                                .build(),
+                Set.of("exp")));
+    }
+
+    @Override
+    public void authenticate(String token, Answer answer) {
+        if (token.isEmpty()) {
+            answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "This cluster requires a token."));
+            return;
+        }
+        try {
+            checkers.execute(() -> check(token, answer));
+        } catch (RejectedExecutionException full) {
+            answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway has too many tokens to check."));
+        }
+    }
+
+    private void check(String token, Answer answer) {
+        Identity identity;
+        try {
+            identity = TokenClaims.identity(processor.process(token, null), Instant.now());
+        } catch (KeySourceException unreachable) {
+            if (!keysMissing.getAndSet(true)) {
+                LOG.warn("Cannot get the keys that tokens are checked with: {}", unreachable.getMessage());
+            }
+            answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway cannot get the keys for tokens."));
+            return;
+        } catch (ParseException | BadJOSEException | JOSEException | RuntimeException bad) {
+            answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "The token is not accepted: " + bad.getMessage()));
+            return;
+        }
+        keysMissing.set(false);
+        answer.accept(identity);
+    }
+
+    @Override
+    public void close() {
+        checkers.shutdownNow();
+    }
+}
