@@ -2,49 +2,324 @@ package dev.hawser.server;
 
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.ReplicaHost;
+import dev.hawser.replication.Replication;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.admin.Admin;
+import dev.hawser.server.admin.ServerReport;
+import dev.hawser.server.admin.Survey;
+import dev.hawser.server.admin.Usage;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.copy.DirectoryCopy;
+import dev.hawser.server.directory.copy.DirectoryFile;
+import dev.hawser.server.directory.copy.Heartbeats;
+import dev.hawser.server.directory.copy.Liveness;
+import dev.hawser.server.directory.group.DirectoryClient;
+import dev.hawser.server.gateway.Gateway;
+import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.LocalReplicas;
+import dev.hawser.server.placement.ReplicaReport;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One server. */
+/**
+ * One server, put together from its parts. Real processes and the simulation run this same class.
+ *
+ * <p>Its loops are:
+ *
+ * <ul>
+ *   <li>{@code control}: heartbeats, the copy of the directory, group 0's replica, placement and operators' commands;
+ *   <li>{@code store-N}: the other groups' replicas, with {@code disk-log} and {@code disk-checkpoints} behind them;
+ *   <li>{@code hub} and {@code lane-N}: the gateway;
+ *   <li>{@code disk-chores}: saving the directory, and whatever else is slow and rare.
+ * </ul>
+ */
 public final class Server {
-    private Server() {}
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final long TICK_MICROS = Micros.ofMillis(100);
+    private static final long STOP_STEP_PATIENCE_MICROS = Micros.ofSeconds(5);
+    private static final long STOP_POLL_MICROS = Micros.ofMillis(20);
 
-    /** Makes a new cluster, by writing its first directory to one server's empty disk. */
-    public static void found(Disk disk, Founding founding) throws IOException {
-        throw new UnsupportedOperationException();
+    private final Loop loop;
+    private final Control control;
+    private final Courier courier;
+    private final Leaders leaders;
+    private final Heartbeats heartbeats;
+    private final Membership membership;
+    private final Survey survey;
+    private final List<Loop> lanes;
+    private final @Nullable LocalReplicas replicas;
+    private final @Nullable Gateway gateway;
+    private final List<Timer> timers = new ArrayList<>();
+    private final CompletableFuture<Void> halted = new CompletableFuture<>();
+    private volatile @Nullable String diskFailure;
+    private volatile boolean ready;
+    private @Nullable CompletableFuture<Void> drained;
+    private boolean stopping;
+    private boolean halting;
+
+    private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
+        Member self = settings.self();
+        Mesh mesh = world.mesh();
+        loop = world.loop("control");
+        Loop chores = world.loop("disk-chores");
+        var clock = new ClusterClock(loop::nowMicros);
+        leaders = new Leaders(loop::nowMicros);
+        courier = new Courier(mesh, loop, clock);
+
+        var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
+        var liveness = new Liveness(loop::nowMicros);
+        control = new Control(self.id(), loop, copy, new DirectoryClient(loop, courier, copy), liveness);
+        heartbeats = new Heartbeats(loop, courier, copy, liveness, settings.seeds(), this::fitToLead);
+        membership = new Membership(self, world, control);
+        survey = new Survey(control, courier, chores, this::report, () -> usageOf(world));
+        var catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
+        copy.onLearned(directory -> {
+            clock.witness(directory.origin().startTime());
+            membership.learn(directory);
+            catalog.learn(directory.layout());
+        });
+
+        var tenants = new Tenants(control, courier, mesh, clock, leaders, catalog, settings.store());
+        replicas = self.store()
+                ? new LocalReplicas(
+                        control, openLogs(settings, world), tenants, loops(world, "store-", settings.storeLoops()))
+                : null;
+        lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
+        gateway = self.gateway()
+                ? new Gateway(settings.gateway(), mesh, clock, leaders, authenticator, world.loop("hub"), lanes)
+                : null;
     }
 
-    /** Reads the disk, which blocks, and starts the server. */
+    /**
+     * Makes a new cluster, by writing its first directory to one server's disk. The other servers learn it from there.
+     *
+     * @throws IllegalStateException if the disk already belongs to a cluster
+     */
+    public static void found(Disk disk, Founding founding) throws IOException {
+        var file = new DirectoryFile(disk);
+        Directory existing = file.load();
+        if (existing != null || file.exists()) {
+            throw new IllegalStateException(
+                    "this data folder already belongs to %s, and a cluster is made only once. To make another, use an empty folder"
+                            .formatted(existing == null ? "a cluster" : "cluster %016x".formatted(existing.cluster())));
+        }
+        file.save(Directory.founded(founding));
+    }
+
+    /** Reads the disk, which blocks, and starts the server. With an empty disk, it waits for its seeds to tell it its cluster. */
     public static Server start(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
-        throw new UnsupportedOperationException();
+        Directory saved = new DirectoryFile(world.disk()).load();
+        if (saved != null) {
+            world.joinCluster(saved.cluster());
+        }
+        var server = new Server(settings, world, authenticator);
+        server.loop.execute(() -> server.run(saved));
+        return server;
     }
 
     /** Returns the loops that serve sessions; none if this server is no gateway. */
     public List<Loop> lanes() {
-        throw new UnsupportedOperationException();
+        return lanes;
     }
 
     /** Takes a process's link. Called on that lane's loop. */
     public Link.Listener accept(int lane, Link link) {
-        throw new UnsupportedOperationException();
+        return Objects.requireNonNull(gateway, "this server is no gateway").accept(lane, link);
     }
 
-    /** Tells whether the server has joined its cluster and caught up. Any thread may ask. */
+    /**
+     * Tells whether the server is a member of its cluster, and votes in every group that counts on it, so that the
+     * next server can be restarted. Any thread may ask.
+     */
     public boolean isReady() {
-        throw new UnsupportedOperationException();
+        return ready;
     }
 
-    /** Hands over leadership, sends sessions elsewhere, and closes the files. Any thread may call it. */
+    /** Gathers a report from the server's loops, and completes on one of them. Any thread may call it. */
+    public CompletableFuture<ServerReport> report() {
+        return CompletableFuture.supplyAsync(this::askForReports, loop).thenCompose(Function.identity());
+    }
+
+    /**
+     * Sends processes to other gateways, hands over leadership, and closes the files. It waits a few seconds at most for
+     * each of the first two. Any thread may call it.
+     */
     public CompletableFuture<Void> stop() {
-        throw new UnsupportedOperationException();
+        loop.execute(() -> {
+            if (!stopping) {
+                stopping = true;
+                ready = false;
+                CompletableFuture<Void> draining = drainGateway();
+                await(draining::isDone, this::handOverAndHalt);
+            }
+        });
+        return halted;
     }
 
     /** Closes the files without a word to anyone. Any thread may call it. */
     public CompletableFuture<Void> halt() {
-        throw new UnsupportedOperationException();
+        loop.execute(() -> {
+            if (!halting) {
+                halting = true;
+                stopping = true;
+                ready = false;
+                timers.forEach(Timer::cancel);
+                courier.close(Mailbox.Kind.SERVER, 0);
+                CompletableFuture<Void> logs =
+                        replicas == null ? CompletableFuture.completedFuture(null) : replicas.close();
+                // A disk that fails to close has nothing more to lose.
+                var unused = CompletableFuture.allOf(logs, control.copy().close())
+                        .handle((all, failure) -> halted.complete(null));
+            }
+        });
+        return halted;
+    }
+
+    private void run(@Nullable Directory saved) {
+        if (halting) {
+            return;
+        }
+        courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, this::receive);
+        if (replicas != null) {
+            control.copy().onSaved(directory -> replicas.reconcile());
+        }
+        if (saved != null) {
+            control.copy().resume(saved);
+        }
+        timers.add(heartbeats.start());
+        timers.add(loop.every(TICK_MICROS, this::tick));
+        if (gateway != null) {
+            gateway.start();
+        }
+    }
+
+    private void receive(int from, ToServer message) {
+        if (message instanceof ToServer.Leading leading) {
+            leaders.heard(leading.group(), from, leading.term(), leading.settled());
+        } else if (message instanceof ToServer.Alive alive) {
+            heartbeats.onAlive(from, alive);
+        } else if (message instanceof ToServer.AskDirectory ask) {
+            heartbeats.onAskDirectory(from, ask);
+        } else if (message instanceof ToServer.DirectoryUpdate update) {
+            heartbeats.onUpdate(update);
+        } else if (message instanceof ToServer.Decided decided) {
+            control.client().onDecided(decided);
+        } else if (message instanceof ToServer.AskReport ask) {
+            survey.onAskReport(from, ask);
+        } else if (message instanceof ToServer.Report report) {
+            survey.onReport(from, report);
+        } else if (message instanceof ToServer.ForceRejoin order
+                && order.run() == heartbeats.run()
+                && replicas != null) {
+            replicas.forceRejoin(order.group());
+        }
+    }
+
+    private void tick() {
+        membership.keepRegistered();
+        if (membership.isRemoved()) {
+            var unused = drainGateway();
+        }
+        if (replicas != null) {
+            replicas.reconcile();
+        }
+        Directory directory = control.copy().latest();
+        ready = !stopping
+                && directory != null
+                && membership.isMember()
+                && (replicas == null || replicas.isCaughtUp(directory.layout()))
+                && (gateway == null || gateway.isReady());
+    }
+
+    private List<Integer> fitToLead() {
+        return replicas == null || stopping ? List.of() : replicas.fitToLead();
+    }
+
+    private CompletableFuture<ServerReport> askForReports() {
+        List<CompletableFuture<ReplicaReport>> ofReplicas = replicas == null ? List.of() : replicas.reports();
+        CompletableFuture<Optional<GatewayReport>> ofGateway = gateway == null
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : gateway.report().thenApply(Optional::of);
+        return CompletableFuture.allOf(ofReplicas.toArray(CompletableFuture<?>[]::new))
+                .thenCombine(
+                        ofGateway,
+                        (all, gatewayReport) -> new ServerReport(
+                                control.self(),
+                                ready,
+                                control.copy().version(),
+                                diskFailure,
+                                ofReplicas.stream().map(CompletableFuture::join).toList(),
+                                gatewayReport.orElse(null)));
+    }
+
+    private CompletableFuture<Void> drainGateway() {
+        if (drained == null) {
+            drained = gateway == null ? CompletableFuture.completedFuture(null) : gateway.drain();
+        }
+        return drained;
+    }
+
+    private void handOverAndHalt() {
+        if (replicas != null) {
+            replicas.beginStopping();
+        }
+        await(() -> replicas == null || !replicas.isHandingOver(), () -> {
+            var unused = halt();
+        });
+    }
+
+    private void await(BooleanSupplier condition, Runnable next) {
+        await(condition, loop.nowMicros() + STOP_STEP_PATIENCE_MICROS, next);
+    }
+
+    private void await(BooleanSupplier condition, long deadlineMicros, Runnable next) {
+        if (condition.getAsBoolean() || loop.nowMicros() >= deadlineMicros) {
+            next.run();
+        } else {
+            loop.schedule(STOP_POLL_MICROS, () -> await(condition, deadlineMicros, next));
+        }
+    }
+
+    private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {
+        Loop log = world.loop("disk-log");
+        Loop checkpoints = world.loop("disk-checkpoints");
+        return Replication.open(world.disk(), world.mesh(), log, checkpoints, settings.replication(), failure -> {
+            LOG.error("The disk has failed, so this server's replicas have stopped. Mend it, and restart", failure);
+            diskFailure = failure.toString();
+        });
+    }
+
+    private static Usage usageOf(World world) {
+        World.Usage usage = world.usage();
+        return new Usage(usage.cpuMicros(), usage.liveHeapBytes());
+    }
+
+    private static List<Loop> loops(World world, String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> world.loop(prefix + number))
+                .toList();
     }
 }

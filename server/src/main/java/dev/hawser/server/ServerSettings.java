@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.store.StoreSettings;
@@ -14,22 +15,39 @@ import java.util.List;
  * @param lanes how many loops serve sessions
  */
 public record ServerSettings(
-        Member self, List<Integer> seeds, int storeLoops, int lanes, StoreSettings store, GatewaySettings gateway) {
+        Member self,
+        List<Integer> seeds,
+        int storeLoops,
+        int lanes,
+        ReplicationSettings replication,
+        StoreSettings store,
+        GatewaySettings gateway) {
 
     /** Returns the settings of a small server. */
     public static ServerSettings of(Member self, List<Integer> seeds) {
-        return new ServerSettings(self, List.copyOf(seeds), 2, 1, StoreSettings.DEFAULT, GatewaySettings.DEFAULT);
+        return new ServerSettings(
+                self,
+                List.copyOf(seeds),
+                2,
+                1,
+                ReplicationSettings.defaults(),
+                StoreSettings.DEFAULT,
+                GatewaySettings.DEFAULT);
     }
 
     public ServerSettings withLoops(int storeLoops, int lanes) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, store, gateway);
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
+    }
+
+    public ServerSettings withReplication(ReplicationSettings replication) {
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
     }
 
     public ServerSettings withStore(StoreSettings store) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, store, gateway);
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
     }
 
     public ServerSettings withGateway(GatewaySettings gateway) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, store, gateway);
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
     }
 }

@@ -9,7 +9,7 @@ public interface World {
     /**
      * Returns a new loop, which the caller of {@link Server#stop} ends afterwards. It is called only while the server
      * starts. Gateway lanes are named {@code lane-0}, {@code lane-1} and so on. Loops whose names start with {@code
-     * disk} block on the disk.
+     * disk} may block.
      */
     Loop loop(String name);
 

@@ -2,24 +2,110 @@ package dev.hawser.server.peers;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Problem;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** What a server's own mailbox takes. Each part of the server reads the kinds that it sends. */
-public final class ToServer {
-    private ToServer() {}
-
+/** What a server's own mailbox takes. */
+public sealed interface ToServer extends Message {
     /** A leader's announcement, for {@link Leaders#heard}. */
-    public record Leading(int group, int term, long settled) implements Message {
-        public static final int KIND = 1;
-
+    record Leading(int group, int term, long settled) implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(KIND).writeVarint(group).writeVarint(term).writeVarint(settled);
+            out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
         }
+    }
 
-        /** Reads what follows the kind. */
-        public static Leading read(ByteReader in) {
-            return new Leading(in.readInt(), in.readInt(), in.readVarint());
+    /**
+     * A server's heartbeat.
+     *
+     * @param cluster its cluster, or 0 if it has no copy of the directory
+     * @param version the version of its copy
+     * @param run a random number that changes when it restarts
+     * @param fitToLead the groups in which it is a voter that has caught up; none while it stops
+     */
+    record Alive(long cluster, long version, long run, List<Integer> fitToLead) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(2)
+                    .writeLong(cluster)
+                    .writeVarint(version)
+                    .writeLong(run)
+                    .writeInts(fitToLead);
         }
+    }
+
+    /** Asks for a server's copy of the directory, less the shares that the sender has. */
+    record AskDirectory(int knownShares) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(3).writeVarint(knownShares);
+        }
+    }
+
+    /** Answers {@code AskDirectory}. */
+    record DirectoryUpdate(Slice update) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(4).writeSlice(update);
+        }
+    }
+
+    /**
+     * Says that the directory's leader has applied a command.
+     *
+     * @param update the directory after the command, or nothing if the sender of the command had that version
+     */
+    record Decided(long request, @Nullable Problem refusal, Slice update) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(5).writeLong(request).writeBoolean(refusal != null);
+            if (refusal != null) {
+                refusal.write(out);
+            }
+            out.writeSlice(update);
+        }
+    }
+
+    /** Asks a server what it is doing. */
+    record AskReport(long request) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(6).writeLong(request);
+        }
+    }
+
+    /** Answers {@code AskReport}. It is JSON, so that releases that report different things can run side by side. */
+    record Report(long request, String json) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(7).writeLong(request).writeString(json);
+        }
+    }
+
+    /** Passes on an operator's order. It names the server's run, so that a late copy cannot reach the next. */
+    record ForceRejoin(int group, long run) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(8).writeVarint(group).writeLong(run);
+        }
+    }
+
+    static ToServer read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Leading(in.readInt(), in.readInt(), in.readVarint());
+            case 2 -> new Alive(in.readLong(), in.readVarint(), in.readLong(), in.readList(ByteReader::readInt));
+            case 3 -> new AskDirectory(in.readInt());
+            case 4 -> new DirectoryUpdate(in.readSlice());
+            case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
+            case 6 -> new AskReport(in.readLong());
+            case 7 -> new Report(in.readLong(), in.readString());
+            case 8 -> new ForceRejoin(in.readInt(), in.readLong());
+            default -> throw new MalformedException("unknown kind of message to a server: " + kind);
+        };
     }
 }

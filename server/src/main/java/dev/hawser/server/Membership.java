@@ -1,0 +1,70 @@
+package dev.hawser.server;
+
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.Errand;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this server's own entry in the directory true, and the mesh told of everyone else's. It runs on the control loop. */
+final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+    private final Member self;
+    private final World world;
+    private final Control control;
+    private final Errand registering = new Errand();
+    private @Nullable Layout announced;
+
+    Membership(Member self, World world, Control control) {
+        this.self = self;
+        this.world = world;
+        this.control = control;
+    }
+
+    /** Takes each new version of the directory. */
+    void learn(Directory directory) {
+        Layout before = announced;
+        Layout layout = directory.layout();
+        announced = layout;
+        if (before == null) {
+            world.joinCluster(directory.cluster());
+            LOG.info("Server {} belongs to cluster {}", self.id(), "%016x".formatted(directory.cluster()));
+        }
+        for (ServerEntry server : layout.members()) {
+            if (server.id() != self.id() && (before == null || !before.servers().contains(server))) {
+                world.locate(server.id(), server.member().address());
+            }
+        }
+        if (layout.isRemoved(self.id()) && (before == null || !before.isRemoved(self.id()))) {
+            LOG.warn(
+                    "Server {} has been removed from the cluster. To use this machine again, give it a new id and an empty data folder",
+                    self.id());
+        }
+    }
+
+    /** Registers this server if it is new, or its address, roles or zone have changed. */
+    void keepRegistered() {
+        Layout layout = announced;
+        if (layout != null && !layout.isRemoved(self.id())) {
+            ServerEntry entry = layout.server(self.id());
+            if (entry == null || !entry.member().equals(self)) {
+                registering.run(answer -> control.client().submit(new Command.Register(self), answer));
+            }
+        }
+    }
+
+    boolean isMember() {
+        Layout layout = announced;
+        return layout != null && layout.server(self.id()) != null && !isRemoved();
+    }
+
+    boolean isRemoved() {
+        return announced != null && announced.isRemoved(self.id());
+    }
+}

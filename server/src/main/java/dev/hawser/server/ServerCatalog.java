@@ -1,0 +1,129 @@
+package dev.hawser.server;
+
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.admin.Admin;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.DirectoryState;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.group.DirectoryClient;
+import dev.hawser.server.directory.group.ShareFinder;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.placement.Control;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The directory as this server's gateway and stores see it: the copy where that will do, and else group 0. */
+final class ServerCatalog implements Catalog {
+    private static final long BIRTH_POLL_MICROS = Micros.ofMillis(250);
+
+    private final Control control;
+    private final ClusterClock clock;
+    private final Admin admin;
+    private final ShareFinder finder;
+    private volatile List<Integer> servers;
+    private volatile List<String> gateways = List.of();
+
+    ServerCatalog(Control control, ClusterClock clock, Admin admin) {
+        this.control = control;
+        this.clock = clock;
+        this.admin = admin;
+        finder = new ShareFinder(control.copy(), control.client());
+        servers = List.of(control.self());
+    }
+
+    /** Takes each new version of the directory. */
+    void learn(Layout layout) {
+        servers = layout.members().stream().map(ServerEntry::id).toList();
+        gateways = layout.members().stream()
+                .filter(server -> server.member().gateway() && server.standing() == ServerEntry.Standing.ACTIVE)
+                .map(server -> server.member().address())
+                .toList();
+    }
+
+    @Override
+    public List<Integer> servers() {
+        return servers;
+    }
+
+    @Override
+    public List<String> gateways() {
+        return gateways;
+    }
+
+    @Override
+    public int groupCount() {
+        Directory directory = control.copy().latest();
+        return directory == null ? 0 : directory.layout().groupCount();
+    }
+
+    @Override
+    public long cluster() {
+        Directory directory = control.copy().latest();
+        return directory == null ? 0 : directory.cluster();
+    }
+
+    @Override
+    public @Nullable ShareEntry share(int id) {
+        return control.copy().shares().get(id);
+    }
+
+    @Override
+    public @Nullable ShareEntry share(String name) {
+        Directory directory = control.copy().latest();
+        boolean serving = directory != null && directory.origin().phase() == Origin.Phase.SERVING;
+        return serving ? control.copy().shares().get(name) : null;
+    }
+
+    @Override
+    public void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer) {
+        control.loop().execute(() -> finder.find(names, create, answer.on(loop)));
+    }
+
+    @Override
+    public void findByIds(List<Integer> ids, Loop loop, Answer<List<ShareEntry>> answer) {
+        control.loop().execute(() -> finder.findByIds(ids, answer.on(loop)));
+    }
+
+    @Override
+    public void list(String prefix, Loop loop, Answer<List<ShareEntry>> answer) {
+        control.loop().execute(() -> finder.list(prefix, answer.on(loop)));
+    }
+
+    @Override
+    public void fence(TxId id, Loop loop, Answer<Integer> answer) {
+        long deadlineMicros = loop.nowMicros() + DirectoryClient.PATIENCE_MICROS;
+        control.loop().execute(() -> fenceOnceBorn(id, deadlineMicros, answer.on(loop)));
+    }
+
+    @Override
+    public void admin(String command, String arguments, Loop loop, Answer<String> answer) {
+        admin.run(command, arguments, answer.on(loop));
+    }
+
+    /**
+     * A birth from the far future would shut all honest ids out of every later group. An honest one can seem to be from
+     * there too, while this server has just restarted and has not yet heard the time, so it is given a while.
+     */
+    private void fenceOnceBorn(TxId id, long deadlineMicros, Answer<Integer> answer) {
+        if (id.birth() <= clock.now() + DirectoryState.BIRTH_SLACK_MICROS) {
+            control.client()
+                    .fence(
+                            id.birth(),
+                            answer.after(directory ->
+                                    answer.accept(directory.layout().groupCount())));
+        } else if (control.loop().nowMicros() < deadlineMicros) {
+            control.loop().schedule(BIRTH_POLL_MICROS, () -> fenceOnceBorn(id, deadlineMicros, answer));
+        } else {
+            answer.fail(new Problem(
+                    Problem.Code.INVALID, "the id was born in this cluster's future; is it from another cluster?"));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.hawser.server;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.group.DirectoryMachine;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Roster;
+import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.Tenant;
+import dev.hawser.server.store.GroupReport;
+import dev.hawser.server.store.StoreGroup;
+import dev.hawser.server.store.StoreSettings;
+import org.jspecify.annotations.Nullable;
+
+/** Makes what lives on each replica: the directory on group 0, and a store on every other. */
+record Tenants(
+        Control control,
+        Courier courier,
+        Mesh mesh,
+        ClusterClock clock,
+        Leaders leaders,
+        Roster roster,
+        StoreSettings settings)
+        implements Tenant.Factory {
+
+    @Override
+    public Tenant create(GroupEntry group, Loop loop) {
+        return group.number() == Directory.GROUP
+                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy()))
+                : new OfStore(new StoreGroup(
+                        group.number(), group.bornAfter(), loop, mesh, clock, leaders, roster, settings));
+    }
+
+    private record OfDirectory(DirectoryMachine machine) implements Tenant {
+        @Override
+        public void start(Replica replica) {
+            machine.start(replica);
+        }
+
+        @Override
+        public @Nullable GroupReport report() {
+            return null;
+        }
+
+        @Override
+        public void close() {
+            machine.close();
+        }
+    }
+
+    private record OfStore(StoreGroup store) implements Tenant {
+        @Override
+        public StateMachine machine() {
+            return store.machine();
+        }
+
+        @Override
+        public void start(Replica replica) {
+            store.start(replica);
+        }
+
+        @Override
+        public GroupReport report() {
+            return store.report();
+        }
+
+        @Override
+        public void close() {
+            store.close();
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package dev.hawser.server.admin;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.gateway.GatewayReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to the {@code status} command.
+ *
+ * @param cluster the cluster's id, in hexadecimal
+ * @param problems what needs attention, each with what to do; empty when all is well
+ * @param settled whether every replica and every leader is where the directory wants it
+ */
+public record ClusterStatus(
+        String cluster,
+        long directoryVersion,
+        int replicas,
+        int shares,
+        Origin.Phase phase,
+        List<String> problems,
+        boolean settled,
+        List<ServerStatus> servers,
+        List<GroupStatus> groups,
+        List<CommitInDoubt> inDoubt,
+        List<HotObject> hottest,
+        List<SlowSubscriber> slowest) {
+
+    /** A server. If it did not answer, it is not up, and its figures are 0. */
+    public record ServerStatus(
+            int id,
+            String address,
+            List<String> roles,
+            String zone,
+            ServerEntry.Standing standing,
+            boolean up,
+            boolean ready,
+            int replicas,
+            int leads,
+            long cpuMicros,
+            long liveHeapBytes,
+            @Nullable GatewayReport gateway) {}
+
+    /**
+     * A group. Its counts are its leader's.
+     *
+     * @param leader the leader's server, or 0 if there is none
+     * @param wanted the servers that are meant to hold it
+     * @param unavailableShares while it has no leader, the first of its shares
+     */
+    public record GroupStatus(
+            int group,
+            int leader,
+            int preferredLeader,
+            int term,
+            List<Integer> wanted,
+            boolean moving,
+            List<ReplicaState> replicas,
+            int shares,
+            long objects,
+            long commits,
+            long denials,
+            List<String> unavailableShares) {}
+
+    /**
+     * One replica of a group.
+     *
+     * @param lag how many entries it has applied fewer than the group's best replica. The replicas are asked at
+     *     slightly different moments, so under load a small lag means nothing.
+     */
+    public record ReplicaState(int server, Role role, long appliedIndex, long lag) {}
+
+    /** What a replica is doing. */
+    public enum Role {
+        LEADER,
+        FOLLOWER,
+        /** It is new to the group, and gets its vote once it has caught up. */
+        LEARNER,
+        /** It has restarted, and may not vote until it has caught up. */
+        REJOINING,
+        STOPPED,
+        /** Its server did not answer, or has not started it. */
+        DOWN
+    }
+
+    /** An attempt that a group has prepared, and has had no decision on for a while. */
+    public record CommitInDoubt(String id, int heldBy, List<Integer> groups, long ageMicros, boolean parked) {}
+
+    /** An object over which transactions have lost lately, with the label of one of them. In JSON the key is in Base64. */
+    public record HotObject(String share, Key key, long losses, String label) {}
+
+    /** A session that is behind its gateway. */
+    public record SlowSubscriber(int gateway, GatewayReport.Subscriber subscriber) {}
+}

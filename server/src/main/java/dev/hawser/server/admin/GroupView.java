@@ -1,0 +1,150 @@
+package dev.hawser.server.admin;
+
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.server.admin.ClusterStatus.GroupStatus;
+import dev.hawser.server.admin.ClusterStatus.ReplicaState;
+import dev.hawser.server.admin.ClusterStatus.Role;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
+import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.store.GroupReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One group, as the replicas that answered a survey describe it. */
+final class GroupView {
+    private static final int NAMED_SHARES = 10;
+
+    final GroupEntry entry;
+    private final Map<Integer, ReplicaReport> byServer = new TreeMap<>();
+    private final int leader;
+
+    GroupView(GroupEntry entry, Map<Integer, Survey.Reply> replies) {
+        this.entry = entry;
+        replies.forEach((server, reply) -> reply.report().replicas().stream()
+                .filter(replica ->
+                        replica.group() == entry.number() && entry.holders().contains(server))
+                .forEach(replica -> byServer.put(server, replica)));
+        leader = byServer.entrySet().stream()
+                .filter(replica -> replica.getValue().status().role() == ReplicaStatus.Role.LEADER)
+                .max(Comparator.comparingInt(
+                        replica -> replica.getValue().status().term()))
+                .map(Map.Entry::getKey)
+                .orElse(0);
+    }
+
+    /** Returns the leader's server, or 0. */
+    int leader() {
+        return leader;
+    }
+
+    Optional<GroupReport> leadersReport() {
+        return Optional.ofNullable(byServer.get(leader)).map(ReplicaReport::store);
+    }
+
+    /** Returns the servers whose replicas are running. */
+    List<Integer> running() {
+        return entry.holders().stream()
+                .filter(server -> roleOf(server) != Role.DOWN && roleOf(server) != Role.STOPPED)
+                .toList();
+    }
+
+    boolean isMajorityRunning() {
+        return running().size() > entry.wanted().size() / 2;
+    }
+
+    boolean isSettled() {
+        return entry.led()
+                && !entry.isMoving()
+                && leader == entry.preferredLeader()
+                && entry.wanted().stream().allMatch(server -> server == leader || roleOf(server) == Role.FOLLOWER);
+    }
+
+    GroupStatus status(Shares shares) {
+        long best = byServer.values().stream()
+                .mapToLong(replica -> replica.status().appliedIndex())
+                .max()
+                .orElse(0);
+        List<ReplicaState> replicas = new ArrayList<>();
+        for (int server : entry.holders()) {
+            ReplicaReport replica = byServer.get(server);
+            long applied = replica == null ? 0 : replica.status().appliedIndex();
+            replicas.add(new ReplicaState(server, roleOf(server), applied, replica == null ? 0 : best - applied));
+        }
+        List<ShareEntry> own = shares.inGroup(entry.number());
+        Optional<GroupReport> store = leadersReport();
+        return new GroupStatus(
+                entry.number(),
+                leader,
+                entry.preferredLeader(),
+                byServer.values().stream()
+                        .mapToInt(replica -> replica.status().term())
+                        .max()
+                        .orElse(0),
+                entry.wanted(),
+                entry.isMoving(),
+                replicas,
+                own.size(),
+                store.map(GroupReport::objects).orElse(0L),
+                store.map(GroupReport::commits).orElse(0L),
+                store.map(GroupReport::denials).orElse(0L),
+                own.stream()
+                        .limit(leader == 0 ? NAMED_SHARES : 0)
+                        .map(ShareEntry::name)
+                        .toList());
+    }
+
+    /** Says what is unavailable and what recovery needs, if the group has no leader. */
+    Optional<String> trouble() {
+        if (leader != 0) {
+            return Optional.empty();
+        }
+        String effect = entry.number() == Directory.GROUP
+                ? "group 0 (the directory) has no majority, so shares cannot be created or listed, nor ids resolved"
+                : "group %d has no majority, so its shares are unavailable".formatted(entry.number());
+        return Optional.of(effect + ". " + remedy());
+    }
+
+    private String remedy() {
+        List<Integer> running = running();
+        List<Integer> missing = entry.holders().stream()
+                .filter(server -> !running.contains(server))
+                .toList();
+        long voting = running.stream()
+                .filter(server -> roleOf(server) == Role.FOLLOWER)
+                .count();
+        String force = "'hawser force-rejoin --group %d'".formatted(entry.number());
+        if (voting > entry.wanted().size() / 2) {
+            return "Enough replicas can vote, so an election should end this; if not, check the network between servers "
+                    + running;
+        } else if (missing.isEmpty()) {
+            return "All its replicas are up, and recover by themselves once they hear each other. If that does not happen"
+                    + " because all have lost their data, " + force + " starts the group without it";
+        } else if (isMajorityRunning()) {
+            return "Replicas that have restarted may not vote until they have heard from all the others: start servers "
+                    + missing + ". If those are gone for good, " + force
+                    + " goes on without them, and may lose confirmed commits";
+        }
+        return "Start servers " + missing + ", with their disks if at all possible";
+    }
+
+    private Role roleOf(int server) {
+        ReplicaReport replica = byServer.get(server);
+        if (replica == null) {
+            return Role.DOWN;
+        }
+        ReplicaReport leading = byServer.get(leader);
+        boolean learns = leading != null && !leading.status().voters().contains(server);
+        return switch (replica.status().role()) {
+            case STOPPED -> Role.STOPPED;
+            case REJOINING -> learns ? Role.LEARNER : Role.REJOINING;
+            case LEADER, FOLLOWER -> server == leader ? Role.LEADER : learns ? Role.LEARNER : Role.FOLLOWER;
+        };
+    }
+}

@@ -1,0 +1,31 @@
+package dev.hawser.server.admin;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments of an operator's command. Each command reads the ones that it needs.
+ *
+ * @param group a group's number, or null for every group that has no leader
+ * @param groups how many groups there should be
+ * @param backup the number that names a backup, and {@code time} is the time of its cut
+ */
+public record Order(int server, @Nullable Integer group, int groups, long backup, long time) {
+    public static Order forServer(int server) {
+        return new Order(server, null, 0, 0, 0);
+    }
+
+    public static Order forGroup(@Nullable Integer group) {
+        return new Order(0, group, 0, 0, 0);
+    }
+
+    public static Order forGroups(int groups) {
+        return new Order(0, null, groups, 0, 0);
+    }
+
+    public static Order forBackup(long backup, long time) {
+        return new Order(0, null, 0, backup, time);
+    }
+
+    /** The result of every command but {@code status}. */
+    public record Done(String message) {}
+}

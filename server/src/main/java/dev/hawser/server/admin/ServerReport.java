@@ -1,0 +1,21 @@
+package dev.hawser.server.admin;
+
+import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.placement.ReplicaReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one server says of itself.
+ *
+ * @param directoryVersion the version of its copy of the directory, or 0 if it has none
+ * @param diskFailure why its replicas have stopped, if they have
+ * @param gateway null if it is no gateway
+ */
+public record ServerReport(
+        int id,
+        boolean ready,
+        long directoryVersion,
+        @Nullable String diskFailure,
+        List<ReplicaReport> replicas,
+        @Nullable GatewayReport gateway) {}

@@ -1,0 +1,156 @@
+package dev.hawser.server.admin;
+
+import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
+import dev.hawser.server.admin.ClusterStatus.HotObject;
+import dev.hawser.server.admin.ClusterStatus.ServerStatus;
+import dev.hawser.server.admin.ClusterStatus.SlowSubscriber;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.placement.Planner;
+import dev.hawser.server.store.GroupReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** Makes one status of the directory and the servers' replies. */
+final class StatusDigest {
+    private static final int LISTED = 10;
+    private static final int LISTED_DOUBTS = 100;
+
+    private final Directory directory;
+    private final Map<Integer, Survey.Reply> replies;
+    private final List<GroupView> groups;
+
+    StatusDigest(Directory directory, Map<Integer, Survey.Reply> replies) {
+        this.directory = directory;
+        this.replies = replies;
+        groups = directory.layout().groups().stream()
+                .map(group -> new GroupView(group, replies))
+                .toList();
+    }
+
+    ClusterStatus status() {
+        Layout layout = directory.layout();
+        return new ClusterStatus(
+                "%016x".formatted(directory.cluster()),
+                directory.version(),
+                layout.replicas(),
+                directory.shares().count(),
+                directory.origin().phase(),
+                problems(),
+                groups.stream().allMatch(GroupView::isSettled)
+                        && Planner.next(layout, replies::containsKey).isEmpty(),
+                layout.members().stream().map(this::describe).toList(),
+                groups.stream().map(group -> group.status(directory.shares())).toList(),
+                inDoubt(),
+                hottest(),
+                slowest());
+    }
+
+    private List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        groups.forEach(group -> group.trouble().ifPresent(problems::add));
+        for (ServerEntry server : directory.layout().members()) {
+            Survey.Reply reply = replies.get(server.id());
+            if (reply == null) {
+                problems.add(
+                        "server %d (%s) does not answer. Start it, or if it is gone for good, run 'hawser remove %d'"
+                                .formatted(server.id(), server.member().address(), server.id()));
+            } else if (reply.report().diskFailure() != null) {
+                problems.add(
+                        "the disk of server %d has failed (%s). Make room on it or replace it, and restart the server"
+                                .formatted(server.id(), reply.report().diskFailure()));
+            }
+        }
+        if (directory.origin().phase() != Origin.Phase.SERVING) {
+            problems.add("the cluster serves nothing until 'hawser restore' has finished");
+        }
+        return problems;
+    }
+
+    private ServerStatus describe(ServerEntry server) {
+        Member member = server.member();
+        Survey.Reply reply = replies.get(server.id());
+        List<String> roles = new ArrayList<>();
+        if (member.store()) {
+            roles.add("store");
+        }
+        if (member.gateway()) {
+            roles.add("gateway");
+        }
+        return new ServerStatus(
+                member.id(),
+                member.address(),
+                roles,
+                member.zone(),
+                server.standing(),
+                reply != null,
+                reply != null && reply.report().ready(),
+                (int) groups.stream()
+                        .filter(group -> group.entry.holders().contains(member.id()))
+                        .count(),
+                (int) groups.stream()
+                        .filter(group -> group.leader() == member.id())
+                        .count(),
+                reply == null ? 0 : reply.usage().cpuMicros(),
+                reply == null ? 0 : reply.usage().liveHeapBytes(),
+                reply == null ? null : reply.report().gateway());
+    }
+
+    private List<CommitInDoubt> inDoubt() {
+        List<CommitInDoubt> found = new ArrayList<>();
+        for (GroupView group : groups) {
+            for (GroupReport.InDoubt attempt :
+                    group.leadersReport().map(GroupReport::undecided).orElse(List.of())) {
+                found.add(new CommitInDoubt(
+                        attempt.id().toString(),
+                        group.entry.number(),
+                        attempt.groups(),
+                        attempt.ageMicros(),
+                        attempt.parked()));
+            }
+        }
+        return highest(found, CommitInDoubt::ageMicros, LISTED_DOUBTS);
+    }
+
+    private List<HotObject> hottest() {
+        List<HotObject> found = new ArrayList<>();
+        for (GroupView group : groups) {
+            for (GroupReport.HotObject object :
+                    group.leadersReport().map(GroupReport::hottest).orElse(List.of())) {
+                ShareEntry share = directory.shares().get(object.share());
+                found.add(new HotObject(
+                        share == null ? "#" + object.share() : share.name(),
+                        object.key(),
+                        object.losses(),
+                        object.label()));
+            }
+        }
+        return highest(found, HotObject::losses, LISTED);
+    }
+
+    private List<SlowSubscriber> slowest() {
+        List<SlowSubscriber> found = new ArrayList<>();
+        replies.forEach((server, reply) -> {
+            GatewayReport gateway = reply.report().gateway();
+            if (gateway != null) {
+                gateway.slowest().forEach(subscriber -> found.add(new SlowSubscriber(server, subscriber)));
+            }
+        });
+        return highest(found, slow -> slow.subscriber().lagMicros(), LISTED);
+    }
+
+    private static <T> List<T> highest(List<T> items, ToLongFunction<T> measure, int count) {
+        return items.stream()
+                .sorted(Comparator.comparingLong(measure).reversed())
+                .limit(count)
+                .toList();
+    }
+}

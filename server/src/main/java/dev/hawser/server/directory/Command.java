@@ -1,0 +1,218 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.server.directory.Origin.Phase;
+import dev.hawser.server.directory.ServerEntry.Standing;
+import java.util.List;
+
+/** A change to the directory, as group 0 logs it. Applying one twice does no more than applying it once. */
+public sealed interface Command extends Message {
+    /** Returns the next state, or throws a {@link Refusal}. */
+    DirectoryState applyTo(DirectoryState state);
+
+    /**
+     * Takes over a leader's own copy, if the log has nothing as new: when the cluster is founded, and after an operator
+     * has forced group 0 to go on without its latest entries.
+     */
+    record Adopt(DirectoryState adopted) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return adopted.directory().version() > state.directory().version()
+                    ? new DirectoryState(adopted.directory(), Math.max(adopted.fencedThrough(), state.fencedThrough()))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            adopted.write(out.writeByte(1));
+        }
+    }
+
+    /** Keeps the ids born up to this time out of all later groups. With a birth of 0 it only reads the directory. */
+    record Fence(long birth) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return new DirectoryState(state.directory(), Math.max(state.fencedThrough(), birth));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(2).writeVarint(birth);
+        }
+    }
+
+    /** Creates those of the shares that are missing. */
+    record CreateShares(List<String> names, boolean partOfRestore) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            directory.origin().admit(partOfRestore);
+            return state.with(directory.with(
+                    directory.shares().create(names, state.layout().groupCount())));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(3).writeStrings(names).writeBoolean(partOfRestore);
+        }
+    }
+
+    /** Adds a server, or notes its new address, roles or zone. */
+    record Register(Member member) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.layout().register(member));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            member.write(out.writeByte(4));
+        }
+    }
+
+    /** Drains a server, removes it, or takes either back. */
+    record SetStanding(int server, Standing standing) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Refusal.unless(standing != Standing.REMOVED, "a server leaves before it is removed");
+            return state.with(state.layout().withStanding(server, standing));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(5).writeVarint(server).writeEnum(standing);
+        }
+    }
+
+    /** Adds groups until that many hold shares. */
+    record GrowTo(int groups) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            int count = state.layout().groupCount();
+            Refusal.unless(groups >= count, "the cluster has %d groups, and groups cannot be removed", count);
+            return state.with(state.layout().growTo(groups, state.fencedThrough()));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(6).writeVarint(groups);
+        }
+    }
+
+    /** Starts to move a replica, unless things have changed since the move was planned. */
+    record Move(int group, int from, int to) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            GroupEntry entry = state.layout().group(group);
+            boolean possible = entry.wanted().contains(from)
+                    && !entry.wanted().contains(to)
+                    && !entry.leaving().contains(to)
+                    && state.layout().activeStores().contains(to);
+            return possible ? state.with(entry.replacing(from, to)) : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(7).writeVarint(group).writeVarint(from).writeVarint(to);
+        }
+    }
+
+    /** Names the server that should lead a group. */
+    record Prefer(int group, int leader) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.layout().group(group).preferring(leader));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(8).writeVarint(group).writeVarint(leader);
+        }
+    }
+
+    /** A group's leader says that the group has exactly the voters that this move wanted. */
+    record Settle(int group, int move) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            GroupEntry entry = state.layout().group(group);
+            return entry.move() == move ? state.with(entry.settled()) : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(9).writeVarint(group).writeVarint(move);
+        }
+    }
+
+    /** A server says that it has discarded its replica. */
+    record Release(int group, int server) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.layout().group(group).releasedBy(server));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(10).writeVarint(group).writeVarint(server);
+        }
+    }
+
+    /** Closes an unused cluster to all but the process that restores a backup, and moves its time past the backup's. */
+    record BeginRestore(long backup, long time) implements Command {
+        /** Over 30,000 years, and still far from overflow. */
+        private static final long MAX_TIME = 1L << 60;
+
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            var restoring = new Origin(Phase.RESTORING, backup, time);
+            Refusal.unless(time < MAX_TIME, "no backup has the time %d", time);
+            Refusal.unless(
+                    directory.shares().count() == 0 || directory.origin().equals(restoring),
+                    "this cluster already has shares; make a new one with 'hawser init --for-restore'");
+            return state.with(directory.with(restoring));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(11).writeLong(backup).writeVarint(time);
+        }
+    }
+
+    /** Opens a restored cluster to everyone. */
+    record FinishRestore(long backup) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Origin origin = state.directory().origin();
+            Refusal.unless(backup != 0 && origin.backup() == backup, "this backup is not being restored here");
+            return state.with(state.directory().with(new Origin(Phase.SERVING, backup, origin.startTime())));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(12).writeLong(backup);
+        }
+    }
+
+    static Command read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Adopt(DirectoryState.read(in));
+            case 2 -> new Fence(in.readVarint());
+            case 3 -> new CreateShares(in.readList(ByteReader::readString), in.readBoolean());
+            case 4 -> new Register(Member.read(in));
+            case 5 -> new SetStanding(in.readInt(), in.readEnum(Standing.values()));
+            case 6 -> new GrowTo(in.readInt());
+            case 7 -> new Move(in.readInt(), in.readInt(), in.readInt());
+            case 8 -> new Prefer(in.readInt(), in.readInt());
+            case 9 -> new Settle(in.readInt(), in.readInt());
+            case 10 -> new Release(in.readInt(), in.readInt());
+            case 11 -> new BeginRestore(in.readLong(), in.readVarint());
+            case 12 -> new FinishRestore(in.readLong());
+            default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
+        };
+    }
+}

@@ -1,0 +1,46 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Micros;
+
+/**
+ * What group 0's log builds.
+ *
+ * @param fencedThrough the highest birth among the ids fenced so far. It changes with every resolve, and matters only
+ *     to new groups, so it is kept out of the versions that every server copies and saves.
+ */
+public record DirectoryState(Directory directory, long fencedThrough) {
+    /** How far an id's birth may lie ahead of a server's clock, and still be fenced. */
+    public static final long BIRTH_SLACK_MICROS = Micros.ofSeconds(1);
+
+    /** Returns a time that some server's clock has reached, and that no clock should be below after a restart. */
+    public long timeReached() {
+        return Math.max(directory.origin().startTime(), fencedThrough - BIRTH_SLACK_MICROS);
+    }
+
+    Layout layout() {
+        return directory.layout();
+    }
+
+    DirectoryState with(Directory next) {
+        return new DirectoryState(next, fencedThrough);
+    }
+
+    DirectoryState with(Layout next) {
+        return with(directory.with(next));
+    }
+
+    DirectoryState with(GroupEntry next) {
+        return with(layout().with(next));
+    }
+
+    public void write(ByteWriter out) {
+        directory.write(out);
+        out.writeVarint(fencedThrough);
+    }
+
+    public static DirectoryState read(ByteReader in) {
+        return new DirectoryState(Directory.read(in), in.readVarint());
+    }
+}

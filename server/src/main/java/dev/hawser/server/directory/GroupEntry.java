@@ -1,0 +1,91 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A group as the directory has it. Apart from the founders, each list of servers is in rising order.
+ *
+ * <p>A replica moves in three steps. The directory changes {@code wanted}, and the newcomer becomes a holder. The
+ * group's leader changes the voters and says so, and the other holders are then leaving. Each of those discards its
+ * replica and says so. Only after that can it be wanted again, so an order to discard never meets a replica that counts.
+ *
+ * @param founders the first voters, starting with the one that should win the first election
+ * @param bornAfter no id born up to this time may commit here, as it may have been resolved before the group existed
+ * @param led whether the group is known to have had a leader, after which it never starts from empty disks
+ * @param move counts the changes of {@code wanted}
+ * @param holders the servers that run a replica
+ */
+public record GroupEntry(
+        int number,
+        List<Integer> founders,
+        long bornAfter,
+        boolean led,
+        int preferredLeader,
+        int move,
+        List<Integer> wanted,
+        List<Integer> holders,
+        List<Integer> leaving) {
+
+    static GroupEntry founded(int number, List<Integer> founders, long bornAfter) {
+        List<Integer> sorted = founders.stream().sorted().toList();
+        return new GroupEntry(number, founders, bornAfter, false, founders.get(0), 0, sorted, sorted, List.of());
+    }
+
+    /** Tells whether the voters may differ from those wanted. */
+    public boolean isMoving() {
+        return !holders.equals(wanted);
+    }
+
+    GroupEntry preferring(int leader) {
+        return new GroupEntry(number, founders, bornAfter, led, leader, move, wanted, holders, leaving);
+    }
+
+    GroupEntry replacing(int from, int to) {
+        List<Integer> next = union(without(wanted, List.of(from)), List.of(to));
+        return new GroupEntry(
+                number, founders, bornAfter, led, preferredLeader, move + 1, next, union(holders, next), leaving);
+    }
+
+    GroupEntry settled() {
+        List<Integer> nowLeaving = union(leaving, without(holders, wanted));
+        return new GroupEntry(number, founders, bornAfter, true, preferredLeader, move, wanted, wanted, nowLeaving);
+    }
+
+    GroupEntry releasedBy(int server) {
+        List<Integer> stillLeaving = without(leaving, List.of(server));
+        return new GroupEntry(number, founders, bornAfter, led, preferredLeader, move, wanted, holders, stillLeaving);
+    }
+
+    void write(ByteWriter out) {
+        out.writeVarint(number).writeInts(founders).writeVarint(bornAfter).writeBoolean(led);
+        out.writeVarint(preferredLeader).writeVarint(move);
+        out.writeInts(wanted).writeInts(holders).writeInts(leaving);
+    }
+
+    static GroupEntry read(ByteReader in) {
+        return new GroupEntry(
+                in.readInt(),
+                in.readList(ByteReader::readInt),
+                in.readVarint(),
+                in.readBoolean(),
+                in.readInt(),
+                in.readInt(),
+                in.readList(ByteReader::readInt),
+                in.readList(ByteReader::readInt),
+                in.readList(ByteReader::readInt));
+    }
+
+    private static List<Integer> union(List<Integer> first, List<Integer> second) {
+        return Stream.concat(first.stream(), second.stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static List<Integer> without(List<Integer> servers, List<Integer> unwanted) {
+        return servers.stream().filter(server -> !unwanted.contains(server)).toList();
+    }
+}

@@ -1,0 +1,194 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.ServerEntry.Standing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The servers, and where each group is. It is immutable.
+ *
+ * @param replicas how many copies of each group are wanted
+ * @param servers by id, the removed ones included
+ * @param groups by number, from the directory's own group 0
+ */
+public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> groups) {
+    /** The most servers that a cluster can have at once. Each sends a heartbeat to all the others. */
+    public static final int MAX_SERVERS = 256;
+
+    static Layout founded(Founding founding) {
+        var layout = new Layout(founding.replicas(), List.of(), List.of());
+        for (Member member : founding.members()) {
+            layout = layout.register(member);
+        }
+        return layout.growTo(founding.groups(), 0);
+    }
+
+    public @Nullable ServerEntry server(int id) {
+        return servers.stream().filter(server -> server.id() == id).findAny().orElse(null);
+    }
+
+    /** Returns the servers that have not been removed. */
+    public List<ServerEntry> members() {
+        return servers.stream()
+                .filter(server -> server.standing() != Standing.REMOVED)
+                .toList();
+    }
+
+    /** Returns the ids of the servers on which replicas and leaders belong. */
+    public List<Integer> activeStores() {
+        return servers.stream()
+                .filter(ServerEntry::takesReplicas)
+                .map(ServerEntry::id)
+                .toList();
+    }
+
+    public boolean isRemoved(int id) {
+        ServerEntry server = server(id);
+        return server != null && server.standing() == Standing.REMOVED;
+    }
+
+    /** Returns how many groups hold shares. */
+    public int groupCount() {
+        return groups.size() - 1;
+    }
+
+    public GroupEntry group(int number) {
+        Refusal.unless(number >= 0 && number < groups.size(), "there is no group %d", number);
+        return groups.get(number);
+    }
+
+    /** Returns how many replicas the server is meant to have. */
+    public int replicasOn(int server) {
+        return (int)
+                groups.stream().filter(group -> group.wanted().contains(server)).count();
+    }
+
+    /** Returns how many groups the server is meant to lead. The directory's is too quiet to count. */
+    public int leadersOn(int server) {
+        return (int) groups.stream()
+                .skip(1)
+                .filter(group -> group.preferredLeader() == server)
+                .count();
+    }
+
+    /** Returns how many of the others, the server itself aside, are in the server's zone. */
+    public int zoneMates(int server, List<Integer> others) {
+        String zone = zoneOf(server);
+        return zone.isEmpty()
+                ? 0
+                : (int) others.stream()
+                        .filter(other -> other != server && zoneOf(other).equals(zone))
+                        .count();
+    }
+
+    Layout register(Member member) {
+        ServerEntry known = server(member.id());
+        Refusal.unless(!isRemoved(member.id()), "server %d was removed; give this server a new id", member.id());
+        Refusal.unless(
+                known != null || members().size() < MAX_SERVERS, "a cluster has at most %d servers", MAX_SERVERS);
+        return with(new ServerEntry(member, known == null ? Standing.ACTIVE : known.standing()));
+    }
+
+    Layout withStanding(int id, Standing standing) {
+        ServerEntry known = server(id);
+        if (known == null) {
+            throw new Refusal(Problem.Code.INVALID, "there is no server " + id);
+        }
+        if (known.standing() == Standing.REMOVED) {
+            Refusal.unless(standing == Standing.LEAVING, "server %d has been removed", id);
+            return this;
+        }
+        long otherStores = activeStores().stream().filter(store -> store != id).count();
+        Refusal.unless(
+                standing != Standing.LEAVING || !holdsReplicas(id) || otherStores >= replicas,
+                "%d replicas need as many active store servers, and %d would be left; start another server first",
+                replicas,
+                otherStores);
+        return with(new ServerEntry(known.member(), standing)).withoutLeavers();
+    }
+
+    /** Adds groups until that many hold shares. */
+    Layout growTo(int groupCount, long bornAfter) {
+        Refusal.unless(groupCount <= Founding.MAX_GROUPS, "a cluster has at most %d groups", Founding.MAX_GROUPS);
+        Refusal.unless(activeStores().size() >= replicas, "a new group needs %d active store servers", replicas);
+        Layout layout = this;
+        while (layout.groupCount() < groupCount) {
+            List<GroupEntry> more = new ArrayList<>(layout.groups);
+            more.add(layout.foundNextGroup(bornAfter));
+            layout = new Layout(replicas, servers, List.copyOf(more));
+        }
+        return layout;
+    }
+
+    Layout with(GroupEntry group) {
+        List<GroupEntry> changed = new ArrayList<>(groups);
+        changed.set(group.number(), group);
+        return new Layout(replicas, servers, List.copyOf(changed)).withoutLeavers();
+    }
+
+    void write(ByteWriter out) {
+        out.writeVarint(replicas).writeList(servers, ServerEntry::write).writeList(groups, GroupEntry::write);
+    }
+
+    static Layout read(ByteReader in) {
+        var layout = new Layout(in.readInt(), in.readList(ServerEntry::read), in.readList(GroupEntry::read));
+        ByteReader.require(layout.groupCount() >= 1, "a cluster has groups");
+        return layout;
+    }
+
+    private GroupEntry foundNextGroup(long bornAfter) {
+        List<Integer> candidates = new ArrayList<>(activeStores());
+        int leader = Collections.min(
+                candidates, Comparator.comparingInt(this::leadersOn).thenComparingInt(this::replicasOn));
+        // Ties go to the servers that follow the leader, so that no two servers back each other up in every group.
+        Collections.rotate(candidates, -candidates.indexOf(leader));
+        List<Integer> founders = new ArrayList<>(List.of(candidates.remove(0)));
+        while (founders.size() < replicas) {
+            Integer next = Collections.min(
+                    candidates,
+                    Comparator.<Integer>comparingInt(server -> zoneMates(server, founders))
+                            .thenComparingInt(this::replicasOn));
+            candidates.remove(next);
+            founders.add(next);
+        }
+        return GroupEntry.founded(groups.size(), List.copyOf(founders), bornAfter);
+    }
+
+    private Layout with(ServerEntry server) {
+        List<ServerEntry> changed = new ArrayList<>(servers);
+        changed.removeIf(old -> old.id() == server.id());
+        changed.add(server);
+        changed.sort(Comparator.comparingInt(ServerEntry::id));
+        return new Layout(replicas, List.copyOf(changed), groups);
+    }
+
+    /** Removes the servers that were leaving and have nothing left. They may be dead, so none is asked. */
+    private Layout withoutLeavers() {
+        Layout layout = this;
+        for (ServerEntry server : servers) {
+            if (server.standing() == Standing.LEAVING && !holdsReplicas(server.id())) {
+                List<GroupEntry> released = layout.groups.stream()
+                        .map(group -> group.releasedBy(server.id()))
+                        .toList();
+                layout = new Layout(replicas, layout.servers, released)
+                        .with(new ServerEntry(server.member(), Standing.REMOVED));
+            }
+        }
+        return layout;
+    }
+
+    private boolean holdsReplicas(int server) {
+        return groups.stream().anyMatch(group -> group.holders().contains(server));
+    }
+
+    private String zoneOf(int id) {
+        ServerEntry server = server(id);
+        return server == null ? "" : server.member().zone();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.hawser.server.directory.copy;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.server.directory.Directory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A copy of the directory on a disk. It is written twice, one file after the other, so that neither a crash in the
+ * middle nor one damaged file loses it.
+ *
+ * <pre>
+ * "HWDR" | format (4 bytes) | CRC-32C of the rest (4) | the directory
+ * </pre>
+ */
+public final class DirectoryFile {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
+    private static final List<String> NAMES = List.of("directory.a", "directory.b");
+    private static final int MAGIC = 0x48574452;
+    private static final int FORMAT = 1;
+    private static final int HEADER_BYTES = 12;
+    private static final int MAX_BYTES = 64 << 20;
+
+    private final Disk disk;
+
+    public DirectoryFile(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Tells whether a copy was ever written here, whole or not. */
+    public boolean exists() throws IOException {
+        return disk.list().stream().anyMatch(NAMES::contains);
+    }
+
+    /** Returns the newest copy that is whole, or null if there is none. */
+    public @Nullable Directory load() throws IOException {
+        Directory newest = null;
+        List<String> present = disk.list();
+        for (String name : NAMES) {
+            Directory found = present.contains(name) ? load(name) : null;
+            if (found != null && (newest == null || found.version() > newest.version())) {
+                newest = found;
+            }
+        }
+        return newest;
+    }
+
+    public void save(Directory directory) throws IOException {
+        var body = new ByteWriter();
+        directory.write(body);
+        ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size());
+        bytes.putInt(MAGIC).putInt(FORMAT).putInt(0).put(body.toArray());
+        bytes.putInt(8, checksum(bytes));
+        for (String name : NAMES) {
+            try (Disk.File file = disk.open(name)) {
+                file.write(0, bytes.rewind());
+                file.truncate(bytes.capacity());
+                file.sync();
+            }
+        }
+        disk.syncFolder();
+    }
+
+    private @Nullable Directory load(String name) throws IOException {
+        ByteBuffer bytes;
+        try (Disk.File file = disk.open(name)) {
+            bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));
+            file.read(0, bytes);
+        }
+        if (bytes.capacity() < HEADER_BYTES || bytes.getInt(0) != MAGIC || bytes.getInt(8) != checksum(bytes)) {
+            LOG.warn("The file {} is damaged, and will be written again", name);
+            return null;
+        }
+        if (bytes.getInt(4) != FORMAT) {
+            throw new IOException(
+                    "the file %s has format %d, and this release reads format %d; use the release that wrote it"
+                            .formatted(name, bytes.getInt(4), FORMAT));
+        }
+        return Directory.read(new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES));
+    }
+
+    /** Covers the format too, so that damage there is not taken for another release's file. */
+    private static int checksum(ByteBuffer bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes.array(), 4, 4);
+        crc.update(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES);
+        return (int) crc.getValue();
+    }
+}

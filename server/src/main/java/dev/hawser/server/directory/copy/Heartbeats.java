@@ -1,0 +1,125 @@
+package dev.hawser.server.directory.copy;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.ToServer;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells every server that this one is alive and which version of the directory it has, and fetches a newer version
+ * from whoever has one. It runs on the server's control loop.
+ */
+public final class Heartbeats {
+    private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
+    private static final long PERIOD_MICROS = Micros.ofMillis(200);
+    private static final long FETCH_PATIENCE_MICROS = Micros.ofMillis(300);
+    private static final long COMPLAINT_PERIOD_MICROS = Micros.ofSeconds(10);
+
+    private final Loop loop;
+    private final Courier courier;
+    private final DirectoryCopy copy;
+    private final Liveness liveness;
+    private final List<Integer> seeds;
+    private final Supplier<List<Integer>> fitToLead;
+    private final long run;
+    private long nextFetchMicros;
+    private long nextComplaintMicros;
+
+    public Heartbeats(
+            Loop loop,
+            Courier courier,
+            DirectoryCopy copy,
+            Liveness liveness,
+            List<Integer> seeds,
+            Supplier<List<Integer>> fitToLead) {
+        this.loop = loop;
+        this.courier = courier;
+        this.copy = copy;
+        this.liveness = liveness;
+        this.seeds = seeds;
+        this.fitToLead = fitToLead;
+        run = loop.random().nextLong() | 1;
+        nextFetchMicros = loop.nowMicros();
+        nextComplaintMicros = loop.nowMicros() + COMPLAINT_PERIOD_MICROS;
+    }
+
+    public Timer start() {
+        beat();
+        return loop.every(PERIOD_MICROS, this::beat);
+    }
+
+    /** Returns the number that tells this run of the server from its others. */
+    public long run() {
+        return run;
+    }
+
+    public void onAlive(int from, ToServer.Alive heartbeat) {
+        Directory directory = copy.latest();
+        if (directory != null && heartbeat.cluster() != 0 && heartbeat.cluster() != directory.cluster()) {
+            complain("Server " + from
+                    + " belongs to another cluster, and is ignored. Run 'hawser init' on one server only");
+            return;
+        }
+        liveness.heard(from, heartbeat);
+        if (heartbeat.version() > copy.version() && loop.nowMicros() >= nextFetchMicros) {
+            nextFetchMicros = loop.nowMicros() + FETCH_PATIENCE_MICROS;
+            send(from, new ToServer.AskDirectory(copy.shares().count()));
+        } else if (heartbeat.version() < copy.version()) {
+            // It may be new or removed, and then gets no other heartbeat.
+            send(from, heartbeat());
+        }
+    }
+
+    public void onAskDirectory(int from, ToServer.AskDirectory ask) {
+        Directory directory = copy.latest();
+        if (directory != null) {
+            send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownShares())));
+        }
+    }
+
+    public void onUpdate(ToServer.DirectoryUpdate update) {
+        nextFetchMicros = loop.nowMicros();
+        copy.offer(update.update());
+    }
+
+    private void beat() {
+        Directory directory = copy.latest();
+        Set<Integer> servers = new TreeSet<>(seeds);
+        if (directory == null) {
+            complain("This server belongs to no cluster yet, and none of its seeds " + seeds
+                    + " has offered one. Start a server that has one, or make a new cluster with 'hawser init'");
+        } else {
+            servers.removeIf(directory.layout()::isRemoved);
+            directory.layout().members().forEach(server -> servers.add(server.id()));
+        }
+        ToServer.Alive heartbeat = heartbeat();
+        liveness.heard(courier.self(), heartbeat);
+        servers.remove(courier.self());
+        servers.forEach(server -> send(server, heartbeat));
+    }
+
+    private ToServer.Alive heartbeat() {
+        Directory directory = copy.latest();
+        return new ToServer.Alive(directory == null ? 0 : directory.cluster(), copy.version(), run, fitToLead.get());
+    }
+
+    private void complain(String text) {
+        if (loop.nowMicros() >= nextComplaintMicros) {
+            nextComplaintMicros = loop.nowMicros() + COMPLAINT_PERIOD_MICROS;
+            LOG.warn(text);
+        }
+    }
+
+    private void send(int server, ToServer message) {
+        courier.send(new Mailbox(server, Mailbox.Kind.SERVER, 0), message);
+    }
+}

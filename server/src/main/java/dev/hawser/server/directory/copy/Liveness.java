@@ -1,0 +1,66 @@
+package dev.hawser.server.directory.copy;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.peers.ToServer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What this server has heard of the others' health, and of its own. It is only ever advice. Any thread may ask. */
+public final class Liveness {
+    /** A server that has been silent for this long is taken to be down. */
+    public static final long SILENCE_MICROS = Micros.ofMillis(1_500);
+
+    /** How long a server must have been up before work moves to it, so that one that keeps failing attracts none. */
+    public static final long STEADY_MICROS = Micros.ofSeconds(5);
+
+    private final LongSupplier monotonicMicros;
+    private final long startMicros;
+    private final Map<Integer, Heard> byServer = new ConcurrentHashMap<>();
+
+    public Liveness(LongSupplier monotonicMicros) {
+        this.monotonicMicros = monotonicMicros;
+        startMicros = monotonicMicros.getAsLong();
+    }
+
+    private record Heard(ToServer.Alive heartbeat, long atMicros, long upSinceMicros) {}
+
+    public boolean isUp(int server) {
+        return ifUp(server) != null;
+    }
+
+    public boolean isSteady(int server) {
+        Heard heard = ifUp(server);
+        return heard != null && monotonicMicros.getAsLong() - heard.upSinceMicros() >= STEADY_MICROS;
+    }
+
+    public boolean isFitToLead(int server, int group) {
+        Heard heard = ifUp(server);
+        return heard != null && heard.heartbeat().fitToLead().contains(group);
+    }
+
+    /** Returns the number of the server's present run, or 0 if it is down. */
+    public long runOf(int server) {
+        Heard heard = ifUp(server);
+        return heard == null ? 0 : heard.heartbeat().run();
+    }
+
+    void heard(int server, ToServer.Alive heartbeat) {
+        long now = monotonicMicros.getAsLong();
+        Heard before = ifUp(server);
+        long upSince = now;
+        if (before != null && before.heartbeat().run() == heartbeat.run()) {
+            upSince = before.upSinceMicros();
+        } else if (!byServer.containsKey(server) && now - startMicros < STEADY_MICROS) {
+            // Nothing speaks against it, and the leaders of a cluster that has just started should spread at once.
+            upSince = now - STEADY_MICROS;
+        }
+        byServer.put(server, new Heard(heartbeat, now, upSince));
+    }
+
+    private @Nullable Heard ifUp(int server) {
+        Heard heard = byServer.get(server);
+        return heard != null && monotonicMicros.getAsLong() - heard.atMicros() < SILENCE_MICROS ? heard : null;
+    }
+}

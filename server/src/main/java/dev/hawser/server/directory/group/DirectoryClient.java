@@ -1,0 +1,149 @@
+package dev.hawser.server.directory.group;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.copy.DirectoryCopy;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.ToServer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Gets commands into the directory's log. Each answer is a version of the directory that holds the command, and so all
+ * that was decided before it was submitted. It runs on the server's control loop.
+ */
+public final class DirectoryClient {
+    /** How long a command is repeated before its sender is told that the directory is unavailable. */
+    public static final long PATIENCE_MICROS = Micros.ofSeconds(5);
+
+    private static final long REPEAT_MICROS = Micros.ofMillis(200);
+    private static final int MAX_PENDING = 1_024;
+    private static final int MAX_PENDING_BYTES = 16 << 20;
+    private static final int MAX_WAITING_FENCES = 65_536;
+    private static final Problem OVERLOADED =
+            new Problem(Problem.Code.OVERLOADED, "too many requests are waiting for the directory; try again later");
+    private static final Problem UNAVAILABLE = new Problem(
+            Problem.Code.UNAVAILABLE, "the directory (group 0) has no leader that can be reached; see 'hawser status'");
+
+    private final Loop loop;
+    private final Courier courier;
+    private final DirectoryCopy copy;
+    private final Map<Long, Pending> pending = new HashMap<>();
+    private int pendingBytes;
+
+    private List<Answer<Directory>> nextFence = new ArrayList<>();
+    private long nextFenceBirth;
+    private boolean fencing;
+
+    public DirectoryClient(Loop loop, Courier courier, DirectoryCopy copy) {
+        this.loop = loop;
+        this.courier = courier;
+        this.copy = copy;
+    }
+
+    private record Pending(Command command, int bytes, long deadlineMicros, Answer<Directory> answer) {}
+
+    /** Submits a command. After a failure as unavailable, it may or may not take effect. */
+    public void submit(Command command, Answer<Directory> answer) {
+        int bytes = command.encode().length;
+        if (pending.size() >= MAX_PENDING || pendingBytes + bytes > MAX_PENDING_BYTES) {
+            answer.fail(OVERLOADED);
+            return;
+        }
+        // It is random, so that a late answer to an earlier run of this server is not taken for a fresh one.
+        long number = loop.random().nextLong();
+        pending.put(number, new Pending(command, bytes, loop.nowMicros() + PATIENCE_MICROS, answer));
+        pendingBytes += bytes;
+        repeat(number);
+    }
+
+    /** Answers with a version that is at least as new as any that existed when this was called. */
+    public void refresh(Answer<Directory> answer) {
+        fence(0, answer);
+    }
+
+    /** Fences the ids born up to a time. All who ask while one such command is on its way share the next. */
+    public void fence(long birth, Answer<Directory> answer) {
+        if (nextFence.size() >= MAX_WAITING_FENCES) {
+            answer.fail(OVERLOADED);
+            return;
+        }
+        nextFence.add(answer);
+        nextFenceBirth = Math.max(nextFenceBirth, birth);
+        if (!fencing) {
+            submitNextFence();
+        }
+    }
+
+    public void onDecided(ToServer.Decided decided) {
+        if (!pending.containsKey(decided.request())) {
+            return;
+        }
+        if (decided.update().length() > 0) {
+            copy.offer(decided.update());
+        }
+        Answer<Directory> answer = finish(decided.request());
+        Problem refusal = decided.refusal();
+        if (refusal != null) {
+            answer.fail(refusal);
+        } else {
+            answer.accept(Objects.requireNonNull(copy.latest()));
+        }
+    }
+
+    private void submitNextFence() {
+        List<Answer<Directory>> answers = nextFence;
+        fencing = !answers.isEmpty();
+        if (fencing) {
+            var fence = new Command.Fence(nextFenceBirth);
+            nextFence = new ArrayList<>();
+            nextFenceBirth = 0;
+            submit(
+                    fence,
+                    Answer.of(
+                            directory -> {
+                                answers.forEach(answer -> answer.accept(directory));
+                                submitNextFence();
+                            },
+                            problem -> {
+                                answers.forEach(answer -> answer.fail(problem));
+                                submitNextFence();
+                            }));
+        }
+    }
+
+    private void repeat(long number) {
+        Pending waiting = pending.get(number);
+        if (waiting == null) {
+            return;
+        }
+        if (loop.nowMicros() >= waiting.deadlineMicros()) {
+            finish(number).fail(UNAVAILABLE);
+            return;
+        }
+        Directory directory = copy.latest();
+        if (directory != null) {
+            // Commands are few, so all replicas get each, and nobody has to know which of them leads.
+            var request =
+                    new Request(number, directory.version(), directory.shares().count(), waiting.command());
+            for (int holder : directory.layout().group(Directory.GROUP).holders()) {
+                courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
+            }
+        }
+        loop.schedule(REPEAT_MICROS, () -> repeat(number));
+    }
+
+    private Answer<Directory> finish(long number) {
+        Pending finished = Objects.requireNonNull(pending.remove(number));
+        pendingBytes -= finished.bytes();
+        return finished.answer();
+    }
+}

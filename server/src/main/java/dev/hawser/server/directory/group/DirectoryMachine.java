@@ -1,0 +1,160 @@
+package dev.hawser.server.directory.group;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.DirectoryState;
+import dev.hawser.server.directory.Refusal;
+import dev.hawser.server.directory.copy.DirectoryCopy;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.ToServer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A replica of group 0, and its leader. It runs on the server's control loop. */
+public final class DirectoryMachine implements StateMachine {
+    private static final int MAX_PROPOSALS = 256;
+    private static final Slice NO_UPDATE = new Slice(new byte[0], 0, 0);
+
+    private final Courier courier;
+    private final ClusterClock clock;
+    private final DirectoryCopy copy;
+
+    /** What this leader has proposed, in the order in which it will be applied. */
+    private final Deque<Proposal> proposals = new ArrayDeque<>();
+
+    private @Nullable Replica replica;
+    private @Nullable DirectoryState state;
+    private boolean leading;
+
+    public DirectoryMachine(Courier courier, ClusterClock clock, DirectoryCopy copy) {
+        this.courier = courier;
+        this.clock = clock;
+        this.copy = copy;
+    }
+
+    private record Proposal(int server, Request request) {}
+
+    public void start(Replica started) {
+        replica = started;
+        courier.open(Mailbox.Kind.GROUP, Directory.GROUP, Request::read, this::propose);
+    }
+
+    public void close() {
+        onFollow();
+        courier.close(Mailbox.Kind.GROUP, Directory.GROUP);
+    }
+
+    @Override
+    public void onLead(int term) {
+        leading = true;
+        Directory own = copy.latest();
+        if (own != null && (state == null || own.version() > state.directory().version())) {
+            // Entries that were lost may have fenced any id born so far.
+            long fencedThrough = own.version() == 1 ? 0 : clock.now();
+            propose(
+                    courier.self(),
+                    new Request(
+                            0,
+                            own.version(),
+                            own.shares().count(),
+                            new Command.Adopt(new DirectoryState(own, fencedThrough))));
+        }
+    }
+
+    @Override
+    public void onFollow() {
+        leading = false;
+        proposals.clear();
+    }
+
+    @Override
+    public void apply(long index, byte[] bytes) {
+        Command command = Command.read(new ByteReader(bytes));
+        Problem refusal = null;
+        DirectoryState next = state;
+        if (next == null) {
+            invariant(command instanceof Command.Adopt, "the directory's log starts with %s", command);
+            next = ((Command.Adopt) command).adopted();
+        }
+        try {
+            next = command.applyTo(next);
+        } catch (Refusal refused) {
+            refusal = refused.problem();
+        }
+        become(next);
+        if (leading) {
+            answer(proposals.remove(), refusal, next.directory());
+        }
+    }
+
+    @Override
+    public Checkpoint checkpoint() {
+        Iterator<DirectoryState> frozen = Optional.ofNullable(state).stream().iterator();
+        return () -> {
+            if (!frozen.hasNext()) {
+                return null;
+            }
+            var out = new ByteWriter();
+            frozen.next().write(out);
+            return out.toArray();
+        };
+    }
+
+    @Override
+    public Restore restore() {
+        return new Restore() {
+            private @Nullable DirectoryState built;
+
+            @Override
+            public void accept(byte[] chunk) {
+                built = DirectoryState.read(new ByteReader(chunk));
+            }
+
+            @Override
+            public void install(long index) {
+                state = built;
+                if (built != null) {
+                    become(built);
+                }
+            }
+        };
+    }
+
+    private void propose(int server, Request request) {
+        boolean repeated = proposals.stream()
+                .anyMatch(proposal ->
+                        proposal.server() == server && proposal.request().number() == request.number());
+        if (leading && replica != null && !repeated && proposals.size() < MAX_PROPOSALS) {
+            proposals.add(new Proposal(server, request));
+            replica.propose(request.command().encode());
+        }
+    }
+
+    private void become(DirectoryState next) {
+        state = next;
+        clock.witness(next.timeReached());
+        copy.offer(next.directory());
+    }
+
+    private void answer(Proposal proposal, @Nullable Problem refusal, Directory directory) {
+        Request request = proposal.request();
+        Slice update =
+                request.version() >= directory.version() ? NO_UPDATE : directory.encodeUpdate(request.knownShares());
+        courier.send(
+                new Mailbox(proposal.server(), Mailbox.Kind.SERVER, 0),
+                new ToServer.Decided(request.number(), refusal, update));
+    }
+}

@@ -1,0 +1,13 @@
+package dev.hawser.server.placement;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.directory.copy.DirectoryCopy;
+import dev.hawser.server.directory.copy.Liveness;
+import dev.hawser.server.directory.group.DirectoryClient;
+
+/**
+ * The parts of a server that concern the cluster as a whole.
+ *
+ * @param loop the control loop, to which the client belongs
+ */
+public record Control(int self, Loop loop, DirectoryCopy copy, DirectoryClient client, Liveness liveness) {}

@@ -1,0 +1,68 @@
+package dev.hawser.server.placement;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaHost;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.server.directory.GroupEntry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The control loop's handle on a replica that runs on another loop. */
+final class LocalReplica {
+    final Loop loop;
+
+    /** Whether this server was meant to lead the group when the replica started. */
+    final boolean meantToLead;
+
+    final Errand discarding = new Errand();
+    private final int self;
+    private final CompletableFuture<Steward> steward = new CompletableFuture<>();
+    private volatile @Nullable ReplicaStatus status;
+
+    LocalReplica(Control control, ReplicaHost host, Tenant.Factory tenants, GroupEntry group, Loop loop) {
+        this.loop = loop;
+        self = control.self();
+        meantToLead = group.preferredLeader() == self;
+        loop.execute(() -> {
+            Tenant tenant = tenants.create(group, loop);
+            Replica replica = host.start(group.number(), group.founders(), !group.led(), loop, tenant.machine());
+            tenant.start(replica);
+            steward.complete(new Steward(control, group.number(), loop, tenant, replica, latest -> status = latest));
+        });
+    }
+
+    /** Runs the task on the replica's loop, where the replica has started by then. */
+    void tell(Consumer<Steward> task) {
+        loop.execute(() -> task.accept(steward.join()));
+    }
+
+    boolean isLeading() {
+        ReplicaStatus latest = status;
+        return latest != null && latest.role() == Role.LEADER;
+    }
+
+    /** Tells whether the replica votes, in a group that has a leader. */
+    boolean isCaughtUpVoter() {
+        ReplicaStatus latest = status;
+        return latest != null
+                && (latest.role() == Role.LEADER || latest.role() == Role.FOLLOWER)
+                && latest.leader() != 0
+                && latest.voters().contains(self);
+    }
+
+    boolean followsAnother() {
+        ReplicaStatus latest = status;
+        return latest != null && latest.leader() != 0 && latest.leader() != self;
+    }
+
+    List<Integer> otherVoters() {
+        ReplicaStatus latest = status;
+        return latest == null
+                ? List.of()
+                : latest.voters().stream().filter(voter -> voter != self).toList();
+    }
+}

@@ -1,0 +1,187 @@
+package dev.hawser.server.placement;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.ReplicaHost;
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and discards this server's replicas as the directory says. It runs on the control loop. */
+public final class LocalReplicas {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+    private final Control control;
+    private final ReplicaHost host;
+    private final Tenant.Factory tenants;
+    private final List<Loop> storeLoops;
+    private final Set<Integer> unstartedOnDisk;
+    private final Map<Integer, LocalReplica> running = new TreeMap<>();
+    private final Errand planning = new Errand();
+    private final Errand releasing = new Errand();
+
+    /** The groups whose replicas are being discarded, and cannot start again until that is done. */
+    private final Set<Integer> going = new TreeSet<>();
+
+    private boolean stopping;
+
+    public LocalReplicas(Control control, ReplicaHost host, Tenant.Factory tenants, List<Loop> storeLoops) {
+        this.control = control;
+        this.host = host;
+        this.tenants = tenants;
+        this.storeLoops = storeLoops;
+        unstartedOnDisk = new TreeSet<>(host.groupsOnDisk());
+    }
+
+    /** Takes the next steps. It is called whenever a version of the directory has been saved, and now and then. */
+    public void reconcile() {
+        Directory directory = control.copy().saved();
+        if (directory == null || stopping) {
+            return;
+        }
+        for (GroupEntry group : directory.layout().groups()) {
+            int number = group.number();
+            boolean holder = group.holders().contains(control.self());
+            LocalReplica replica = running.get(number);
+            if (replica != null) {
+                if (!holder) {
+                    replica.discarding.run(
+                            control.client()::refresh, fresh -> discardIfUnwanted(number, replica, fresh));
+                }
+            } else if (going.contains(number)) {
+                continue;
+            } else if (unstartedOnDisk.remove(number) || holder) {
+                running.put(number, new LocalReplica(control, host, tenants, group, loopFor(group)));
+            } else if (group.leaving().contains(control.self())) {
+                releasing.run(answer -> control.client().submit(new Command.Release(number, control.self()), answer));
+            }
+        }
+        planIfLeading();
+    }
+
+    /** Returns the groups that this server could lead. */
+    public List<Integer> fitToLead() {
+        return stopping
+                ? List.of()
+                : running.entrySet().stream()
+                        .filter(entry -> entry.getValue().isCaughtUpVoter())
+                        .map(Map.Entry::getKey)
+                        .toList();
+    }
+
+    /** Tells whether this server votes in every group that counts on it. */
+    public boolean isCaughtUp(Layout layout) {
+        List<Integer> fit = fitToLead();
+        return layout.groups().stream()
+                .filter(group -> group.wanted().contains(control.self()) && !group.isMoving())
+                .allMatch(group -> fit.contains(group.number()));
+    }
+
+    public void forceRejoin(int group) {
+        LocalReplica replica = running.get(group);
+        if (replica != null) {
+            LOG.warn("An operator forces this server's replica of group {} to vote", group);
+            replica.tell(Steward::forceRejoin);
+        }
+    }
+
+    /** Asks each replica for a report, which completes on its loop. */
+    public List<CompletableFuture<ReplicaReport>> reports() {
+        List<CompletableFuture<ReplicaReport>> reports = new ArrayList<>();
+        for (LocalReplica replica : running.values()) {
+            var report = new CompletableFuture<ReplicaReport>();
+            replica.tell(steward -> report.complete(steward.report()));
+            reports.add(report);
+        }
+        return reports;
+    }
+
+    /** Starts handing over every group that this server leads. */
+    public void beginStopping() {
+        stopping = true;
+        running.values().forEach(replica -> replica.tell(Steward::beginStopping));
+    }
+
+    /** Tells whether this server still leads a group, or is needed in an election, that another server could win. */
+    public boolean isHandingOver() {
+        return running.entrySet().stream()
+                .anyMatch(entry -> !entry.getValue().followsAnother()
+                        && entry.getValue().otherVoters().stream()
+                                .anyMatch(voter -> control.liveness().isFitToLead(voter, entry.getKey())));
+    }
+
+    /** Stops the replicas, and closes their files. */
+    public CompletableFuture<Void> close() {
+        stopping = true;
+        List<CompletableFuture<Void>> closed = new ArrayList<>();
+        for (LocalReplica replica : running.values()) {
+            var done = new CompletableFuture<Void>();
+            replica.tell(steward -> {
+                steward.close();
+                done.complete(null);
+            });
+            closed.add(done);
+        }
+        running.clear();
+        return CompletableFuture.allOf(closed.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(all -> host.close());
+    }
+
+    /** Discarding cannot be undone, so it takes both a fresh directory and a replica that sees itself left out. */
+    private void discardIfUnwanted(int group, LocalReplica replica, Directory fresh) {
+        if (stopping || fresh.layout().group(group).holders().contains(control.self()) || replica.isCaughtUpVoter()) {
+            return;
+        }
+        LOG.info("Discarding this server's replica of group {}, which has moved", group);
+        running.remove(group);
+        going.add(group);
+        replica.tell(steward -> {
+            steward.discard();
+            control.loop().execute(() -> going.remove(group));
+        });
+    }
+
+    /** The directory's leader plans, so that one server's idea of who is healthy decides. */
+    private void planIfLeading() {
+        LocalReplica directoryReplica = running.get(Directory.GROUP);
+        Directory directory = control.copy().latest();
+        if (directoryReplica != null && directoryReplica.isLeading() && directory != null) {
+            Planner.next(directory.layout(), control.liveness()::isSteady)
+                    .ifPresent(step -> planning.run(answer -> {
+                        LOG.info("Next step of placement: {}", step);
+                        control.client().submit(step, answer);
+                    }));
+        }
+    }
+
+    /** A leader works much harder than a follower, so the groups that this server should lead are kept apart. */
+    private Loop loopFor(GroupEntry group) {
+        if (group.number() == Directory.GROUP) {
+            return control.loop();
+        }
+        boolean meantToLead = group.preferredLeader() == control.self();
+        return Collections.min(
+                storeLoops,
+                Comparator.<Loop>comparingLong(loop -> countOn(loop, replica -> replica.meantToLead == meantToLead))
+                        .thenComparingLong(loop -> countOn(loop, replica -> true)));
+    }
+
+    private long countOn(Loop loop, Predicate<LocalReplica> kind) {
+        return running.values().stream()
+                .filter(replica -> replica.loop.equals(loop))
+                .filter(kind)
+                .count();
+    }
+}

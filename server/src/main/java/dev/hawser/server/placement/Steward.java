@@ -1,0 +1,140 @@
+package dev.hawser.server.placement;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.copy.Liveness;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Looks after one running replica, on that replica's loop. While it leads, the steward moves the group towards the
+ * voters and the leader that the directory wants.
+ */
+final class Steward {
+    private static final long PERIOD_MICROS = Micros.ofMillis(100);
+    private static final long HAND_OVER_PAUSE_MICROS = Micros.ofSeconds(3);
+    private static final long URGENT_HAND_OVER_PAUSE_MICROS = Micros.ofMillis(500);
+
+    private final Control control;
+    private final int group;
+    private final Loop loop;
+    private final Tenant tenant;
+    private final Replica replica;
+    private final Consumer<ReplicaStatus> onStatus;
+    private final Timer timer;
+    private final Errand checking = new Errand();
+    private final Errand settling = new Errand();
+    private long nextHandOverMicros;
+    private int handOvers;
+    private boolean stopping;
+    private boolean closed;
+
+    Steward(Control control, int group, Loop loop, Tenant tenant, Replica replica, Consumer<ReplicaStatus> onStatus) {
+        this.control = control;
+        this.group = group;
+        this.loop = loop;
+        this.tenant = tenant;
+        this.replica = replica;
+        this.onStatus = onStatus;
+        nextHandOverMicros = loop.nowMicros();
+        timer = loop.every(PERIOD_MICROS, this::tick);
+    }
+
+    ReplicaReport report() {
+        return new ReplicaReport(group, replica.status(), tenant.report());
+    }
+
+    void forceRejoin() {
+        replica.forceRejoin();
+    }
+
+    /** Gives up leadership now, and whenever it comes back. */
+    void beginStopping() {
+        stopping = true;
+        nextHandOverMicros = loop.nowMicros();
+        tick();
+    }
+
+    void discard() {
+        replica.discard();
+        close();
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            timer.cancel();
+            tenant.close();
+        }
+    }
+
+    private void tick() {
+        ReplicaStatus status = replica.status();
+        onStatus.accept(status);
+        Directory directory = control.copy().latest();
+        if (status.role() != Role.LEADER || directory == null) {
+            return;
+        }
+        GroupEntry entry = directory.layout().group(group);
+        if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
+            // An old copy could undo a move that has finished, so the voters change only on a fresh one.
+            checking.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), this::step);
+        }
+        if (loop.nowMicros() >= nextHandOverMicros) {
+            considerHandOver(status, directory.layout(), entry);
+        }
+    }
+
+    private void step(Directory fresh) {
+        if (closed || replica.status().role() != Role.LEADER) {
+            return;
+        }
+        GroupEntry entry = fresh.layout().group(group);
+        if (!hasWantedVoters(replica.status(), entry)) {
+            replica.moveTowards(entry.wanted());
+        } else if (!entry.led() || entry.isMoving()) {
+            var settle = new Command.Settle(group, entry.move());
+            settling.run(answer -> control.loop().execute(() -> control.client().submit(settle, answer.on(loop))));
+        }
+    }
+
+    private void considerHandOver(ReplicaStatus status, Layout layout, GroupEntry entry) {
+        Liveness liveness = control.liveness();
+        List<Integer> active = layout.activeStores();
+        List<Integer> fit = status.voters().stream()
+                .filter(voter -> voter != control.self() && liveness.isFitToLead(voter, group))
+                .toList();
+        List<Integer> welcome = fit.stream()
+                .filter(voter -> active.contains(voter) && entry.wanted().contains(voter))
+                .toList();
+        int preferred = entry.preferredLeader();
+        if (stopping) {
+            handOver(welcome.isEmpty() ? fit : welcome, URGENT_HAND_OVER_PAUSE_MICROS);
+        } else if (welcome.contains(preferred) && liveness.isSteady(preferred)) {
+            handOver(List.of(preferred), HAND_OVER_PAUSE_MICROS);
+        } else if (!active.contains(control.self())) {
+            handOver(welcome, HAND_OVER_PAUSE_MICROS);
+        }
+    }
+
+    /** Different groups pick different candidates, and a second try picks another. */
+    private void handOver(List<Integer> candidates, long pauseMicros) {
+        if (!candidates.isEmpty()) {
+            nextHandOverMicros = loop.nowMicros() + pauseMicros;
+            replica.handOver(candidates.get(Math.floorMod(group + handOvers++, candidates.size())));
+        }
+    }
+
+    private static boolean hasWantedVoters(ReplicaStatus status, GroupEntry entry) {
+        return status.learners().isEmpty()
+                && status.voters().stream().sorted().toList().equals(entry.wanted());
+    }
+}
