@@ -76,7 +76,10 @@ final class ClusterCommand {
     }
 
     static final class Shape {
-        @Option(names = "--servers", paramLabel = "N", description = "Servers that are both store and gateway.")
+        @Option(
+                names = "--servers",
+                paramLabel = "N",
+                description = "Servers that are both store and gateway. By default 3.")
         private int servers = 3;
 
         @Option(
@@ -91,7 +94,7 @@ final class ClusterCommand {
         @Option(names = "--gateways", paramLabel = "N", description = "Servers that are only gateways.")
         private int gateways;
 
-        @Option(names = "--port", paramLabel = "PORT", description = "The first of consecutive ports; 0 for any free.")
+        @Option(names = "--port", paramLabel = "PORT", description = "The first port, by default 7400; 0 for any free.")
         private int port = 7400;
 
         @Option(names = "--secure", description = "Use TLS and tokens, with trial certificates.")

@@ -14,7 +14,6 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "hawser",
         description = "Live shared objects with optimistic, strictly serializable transactions.",
-        footer = "%nTo try it: hawser cluster up, then hawser status. Every command has --help.",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpWidth = 110,
@@ -39,8 +38,12 @@ public final class HawserCommand {
     }
 
     static CommandLine commandLine() {
-        return new CommandLine(new HawserCommand())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        var root = new CommandLine(new HawserCommand());
+        // Set here, as the subcommands would inherit it from the annotation.
+        root.getCommandSpec()
+                .usageMessage()
+                .footer("%nTo try it: hawser cluster up, then hawser status. Every command has --help.");
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((mistake, arguments) -> explain(mistake))
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
     }

@@ -45,6 +45,8 @@ public record Jdk(Path home, int version) {
     List<String> commonOptions() {
         var options =
                 new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-Dio.netty.leakDetection.level=disabled"));
+        // ZGC claims its first heap at once, and the default of a big machine takes seconds.
+        options.add("-XX:InitialRAMPercentage=0.2");
         if (version >= 23) {
             options.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
         }

@@ -1,0 +1,189 @@
+package dev.hawser.server.host.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.host.config.SecurityConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class JwtAuthenticatorTest {
+    private final ECKey key = newKey();
+    private final Path keyFile;
+    private JwtAuthenticator authenticator;
+
+    JwtAuthenticatorTest(@TempDir Path folder) throws IOException, JOSEException {
+        keyFile = Files.writeString(folder.resolve("keys"), new JWKSet(key).toString());
+        authenticator = authenticator(keyFile.toUri());
+    }
+
+    @AfterEach
+    void close() {
+        authenticator.close();
+    }
+
+    @Test
+    void aGoodTokenGivesItsGrantsUntilItExpires() throws Exception {
+        Identity crane = (Identity) check(sign(claims(), key));
+
+        assertThat(crane.may(Right.WRITE, "yard/A")).isTrue();
+        assertThat(crane.may(Right.READ, "berth/1")).isFalse();
+        assertThat(crane.validForMicros()).isBetween(Micros.ofSeconds(500), Micros.ofSeconds(600));
+        assertThat(((Identity) check(sign(claims().jwtID("again"), key))).owner())
+                .isEqualTo(crane.owner());
+        assertThat(((Identity) check(sign(claims().subject("truck"), key))).owner())
+                .isNotEqualTo(crane.owner());
+    }
+
+    @Test
+    void everyFlawIsRefused() throws Exception {
+        Map<String, String> flawed = new LinkedHashMap<>();
+        flawed.put("missing", "");
+        flawed.put("garbage", "a.b.c");
+        flawed.put("unsigned", new PlainJWT(claims().build()).serialize());
+        flawed.put("another signer", sign(claims(), newKey()));
+        flawed.put(
+                "public key as secret",
+                sign(
+                        claims(),
+                        JWSAlgorithm.HS256,
+                        new MACSigner(key.toPublicKey().getEncoded())));
+        flawed.put("just expired", sign(claims().expirationTime(inSeconds(-1)), key));
+        flawed.put("never expires", sign(claims().expirationTime(null), key));
+        flawed.put("not yet valid", sign(claims().notBeforeTime(inSeconds(300)), key));
+        flawed.put("another audience", sign(claims().audience("mail"), key));
+        flawed.put("another issuer", sign(claims().issuer("elsewhere"), key));
+        flawed.put("nobody's", sign(claims().subject(null), key));
+        flawed.put("no grants", sign(claims().claim("hawser", null), key));
+        flawed.put("wrong grant", sign(claims().claim("hawser", List.of("own:*")), key));
+
+        flawed.forEach((flaw, token) -> assertThat(check(token)).as(flaw).isEqualTo(Problem.Code.UNAUTHENTICATED));
+    }
+
+    @Test
+    void aPublicKeyInPemServesToo() throws Exception {
+        var rsa = new RSAKeyGenerator(2048).generate();
+        String encoded =
+                Base64.getMimeEncoder().encodeToString(rsa.toPublicKey().getEncoded());
+        Files.writeString(keyFile, "-----BEGIN PUBLIC KEY-----\n" + encoded + "\n-----END PUBLIC KEY-----\n");
+        authenticator = authenticator(keyFile.toUri());
+
+        assertThat(check(sign(claims(), JWSAlgorithm.RS256, new RSASSASigner(rsa))))
+                .isInstanceOf(Identity.class);
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+    }
+
+    @Test
+    void aNewKeyAtTheAddressIsPickedUpAndOutlastsAnOutage() throws Exception {
+        var http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        http.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            Files.copy(keyFile, exchange.getResponseBody());
+            exchange.close();
+        });
+        http.start();
+        URI address = URI.create("http://127.0.0.1:" + http.getAddress().getPort() + "/keys");
+        authenticator = authenticator(address);
+        assertThat(check(sign(claims(), key))).isInstanceOf(Identity.class);
+
+        ECKey next = newKey();
+        Files.writeString(keyFile, new JWKSet(next).toString());
+        assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+
+        http.stop(0);
+        assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+
+        authenticator = authenticator(address);
+        for (int attempt = 0; attempt < 4; attempt++) {
+            assertThat(check(sign(claims(), next))).isEqualTo(Problem.Code.TRY_ELSEWHERE);
+        }
+    }
+
+    private Object check(String token) {
+        var result = new CompletableFuture<Object>();
+        authenticator.authenticate(token, new Authenticator.Answer() {
+            @Override
+            public void accept(Identity identity) {
+                result.complete(identity);
+            }
+
+            @Override
+            public void reject(Problem problem) {
+                result.complete(problem.code());
+            }
+        });
+        return result.join();
+    }
+
+    private static JwtAuthenticator authenticator(URI keys) {
+        Path unused = Path.of("");
+        return new JwtAuthenticator(new SecurityConfig(unused, unused, unused, keys, "port", "hawser"));
+    }
+
+    private static JWTClaimsSet.Builder claims() {
+        return new JWTClaimsSet.Builder()
+                .subject("crane")
+                .issuer("port")
+                .audience("hawser")
+                .expirationTime(inSeconds(600))
+                .claim("hawser", List.of("write:yard/*"));
+    }
+
+    private static Date inSeconds(int seconds) {
+        return Date.from(Instant.now().plusSeconds(seconds));
+    }
+
+    private static ECKey newKey() throws JOSEException {
+        return new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
+    }
+
+    private static String sign(JWTClaimsSet.Builder claims, ECKey signer) throws JOSEException {
+        var header = new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(signer.getKeyID());
+        var token = new SignedJWT(header.build(), claims.build());
+        token.sign(new ECDSASigner(signer));
+        return token.serialize();
+    }
+
+    private static String sign(JWTClaimsSet.Builder claims, JWSAlgorithm algorithm, JWSSigner signer)
+            throws JOSEException {
+        var token = new SignedJWT(new JWSHeader(algorithm), claims.build());
+        token.sign(signer);
+        return token.serialize();
+    }
+}
