@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * <p>It reconnects and resumes by itself, and is safe for use by many threads. Methods that return a future never
- * block. Their futures may complete on the connection's own thread, so stages that depend on them must not block.
+ * block. Their futures complete on {@linkplain HawserBuilder#executor the connection's executor}.
  * Calls other than transactions wait for the cluster until the default deadline, and then fail with {@link
  * UnavailableException}. An interrupt ends a wait as the deadline would, and leaves the thread's flag set.
  */

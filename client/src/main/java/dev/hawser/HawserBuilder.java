@@ -1,6 +1,7 @@
 package dev.hawser;
 
 import dev.hawser.client.ClientSettings;
+import dev.hawser.client.Connector;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class HawserBuilder {
     private boolean tls;
     private @Nullable Path trustedCertificates;
     private Executor executor = ForkJoinPool.commonPool();
+    private boolean learnsGateways = true;
 
     HawserBuilder(String addresses) {
         this.addresses = Arrays.stream(addresses.split(",", -1))
@@ -49,6 +51,15 @@ public final class HawserBuilder {
         return this;
     }
 
+    /**
+     * Never dials a gateway that was not given, as is right behind a proxy. By default, the cluster's other gateways are
+     * tried when all the given ones fail.
+     */
+    public HawserBuilder onlyGivenAddresses() {
+        this.learnsGateways = false;
+        return this;
+    }
+
     /** Uses TLS, and trusts the authorities that the JVM trusts. */
     public HawserBuilder tls() {
         this.tls = true;
@@ -66,8 +77,8 @@ public final class HawserBuilder {
     }
 
     /**
-     * Sets where the bodies of asynchronous transactions run. The default is the common fork-join pool. {@code
-     * Runnable::run} saves a handoff, but runs bodies on the connection's own thread, where they must be brief.
+     * Sets where the bodies of asynchronous transactions run, and where futures complete. The default is the common fork-join pool. {@code
+     * Runnable::run} saves a handoff, but runs both on the connection's own thread, where they must be brief.
      */
     public HawserBuilder executor(Executor executor) {
         this.executor = Objects.requireNonNull(executor);
@@ -81,9 +92,8 @@ public final class HawserBuilder {
      * @throws AccessDeniedException if the cluster rejects the token
      */
     public Hawser connect() {
-        ClientSettings settings =
-                new ClientSettings(addresses, deadline, connectTimeout, token, tls, trustedCertificates, executor);
-        throw new UnavailableException("No transport can reach " + settings.addresses());
+        return Connector.connect(new ClientSettings(
+                addresses, deadline, connectTimeout, token, tls, trustedCertificates, executor, learnsGateways));
     }
 
     static Duration requirePositive(Duration duration, String what) {

@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.kernel.runtime.Micros;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token gives the empty string if the application set none
  * @param trustedCertificates a PEM file, or null to trust what the JVM trusts
- * @param executor runs the bodies of asynchronous transactions
+ * @param executor runs the bodies of asynchronous transactions, and completes futures
+ * @param learnsGateways whether the gateways that the cluster names may be tried when the given ones fail
  */
 public record ClientSettings(
         List<String> addresses,
@@ -21,4 +23,14 @@ public record ClientSettings(
         Supplier<String> token,
         boolean tls,
         @Nullable Path trustedCertificates,
-        Executor executor) {}
+        Executor executor,
+        boolean learnsGateways) {
+
+    /** Far enough off to mean never, and near enough that sums of it cannot overflow. */
+    private static final long LONGEST_WAIT_MICROS = Micros.of(Duration.ofDays(3650));
+
+    /** Converts a deadline or timeout, however long. */
+    public static long toMicros(Duration wait) {
+        return Math.min(Micros.of(wait), LONGEST_WAIT_MICROS);
+    }
+}

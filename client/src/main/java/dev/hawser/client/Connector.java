@@ -1,0 +1,67 @@
+package dev.hawser.client;
+
+import dev.hawser.Hawser;
+import dev.hawser.HawserException;
+import dev.hawser.UnavailableException;
+import dev.hawser.net.ClientLoops;
+import dev.hawser.net.NettyDialer;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.net.Tls;
+import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a client the real world: sockets, and one of the threads that the JVM's clients share. */
+public final class Connector {
+    private Connector() {}
+
+    /** Starts a client, and blocks until a gateway has accepted it. */
+    public static Hawser connect(ClientSettings settings) {
+        if (NettyLoop.current() != null) {
+            throw new IllegalStateException(
+                    "Connecting blocks, and would stop the connection's thread on which it was called.");
+        }
+        HawserClient client = start(settings);
+        try {
+            client.connected().get(ClientSettings.toMicros(settings.connectTimeout()), TimeUnit.MICROSECONDS);
+            return client;
+        } catch (ExecutionException rejected) {
+            client.close();
+            throw HawserClient.rethrown(rejected);
+        } catch (TimeoutException | InterruptedException gaveUp) {
+            String trouble = client.trouble();
+            client.close();
+            if (gaveUp instanceof InterruptedException) {
+                Thread.currentThread().interrupt();
+            }
+            throw new UnavailableException("Cannot connect to " + String.join(",", settings.addresses()) + ". "
+                    + trouble + " Check the addresses, that the cluster is running, and whether it uses TLS.");
+        }
+    }
+
+    private static HawserClient start(ClientSettings settings) {
+        SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
+        NettyLoop loop = ClientLoops.acquire();
+        try {
+            var client =
+                    new HawserClient(settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null);
+            client.closed().thenRun(() -> ClientLoops.release(loop));
+            return client;
+        } catch (RuntimeException tokenSupplierFailed) {
+            ClientLoops.release(loop);
+            throw tokenSupplierFailed;
+        }
+    }
+
+    private static SSLContext tlsContext(@Nullable Path trustedCertificates) {
+        try {
+            return trustedCertificates == null ? SSLContext.getDefault() : Tls.trusting(trustedCertificates);
+        } catch (NoSuchAlgorithmException broken) {
+            throw new HawserException("This JVM cannot set up TLS. Check its javax.net.ssl settings.", broken);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package dev.hawser.client;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.RefusalReason;
+import dev.hawser.client.connection.Connection;
+import dev.hawser.client.connection.Problems;
+import dev.hawser.client.connection.Requests;
+import dev.hawser.client.threads.Completions;
+import dev.hawser.client.threads.Inbox;
+import dev.hawser.client.transaction.Bodies;
+import dev.hawser.client.transaction.Calls;
+import dev.hawser.client.transaction.TransactionIds;
+import dev.hawser.client.view.Openings;
+import dev.hawser.client.view.Trail;
+import dev.hawser.client.view.View;
+import dev.hawser.client.view.Views;
+import dev.hawser.client.watch.Watchers;
+import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts the parts of a client together on one loop, and passes on to each what concerns it. */
+final class Engine implements Connection.Listener, Views.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+    final Connection connection;
+    final Inbox inbox;
+    final Completions completions;
+    final Views views;
+    final Watchers watchers;
+    final TransactionIds ids = new TransactionIds();
+    final Bodies bodies;
+    final Questions questions;
+    final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
+    final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
+
+    private final Loop loop;
+    private final Requests requests;
+    private final Openings openings;
+    private final Calls calls;
+
+    Engine(ClientSettings settings, Loop loop, Dialer dialer) {
+        this.loop = loop;
+        connection = new Connection(settings, loop, dialer, this);
+        inbox = new Inbox(loop, connection::flush);
+        completions = new Completions(loop, settings.executor());
+        views = new Views(loop, connection, inbox, this);
+        watchers = new Watchers(inbox);
+        requests = new Requests(loop, connection);
+        openings = new Openings(loop, requests, views);
+        calls = new Calls(loop, connection, views, ids);
+        bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
+        questions = new Questions(settings, loop, inbox, connection, requests, openings);
+    }
+
+    void close(Problem why) {
+        if (connection.state() == ConnectionState.CLOSED) {
+            return;
+        }
+        connection.close(why);
+        inbox.close();
+        calls.close();
+        questions.close();
+        completions.flush();
+        connected.completeExceptionally(Problems.toException(why));
+        closed.complete(null);
+    }
+
+    @Override
+    public ToGateway.Hello hello(long cluster, String token) {
+        return views.hello(cluster, token);
+    }
+
+    @Override
+    public void onWelcome(ToProcess.Welcome welcome) {
+        ids.onLoggedTime(welcome.time());
+        ids.onWelcome(welcome.owner(), loop.random());
+        views.onWelcome();
+        requests.onWelcome();
+        openings.onWelcome();
+        calls.onWelcome();
+        connected.complete(null);
+    }
+
+    @Override
+    public void onMessage(ToProcess message) {
+        if (message instanceof ToProcess.FramePart part) {
+            views.onSection(part.section());
+        } else if (message instanceof ToProcess.FrameEnd end) {
+            views.onFrameEnd(end);
+        } else if (message instanceof ToProcess.Committed committed) {
+            calls.onCommitted(committed);
+        } else if (message instanceof ToProcess.TurnGranted granted) {
+            calls.onTurnGranted(granted);
+        } else if (message instanceof ToProcess.Denied denied) {
+            calls.onDenied(denied);
+        } else if (message instanceof ToProcess.Refused refused) {
+            calls.onRefused(refused);
+        } else if (message instanceof ToProcess.Pulse pulse) {
+            ids.onLoggedTime(pulse.time());
+        } else if (message instanceof ToProcess.Opened opened) {
+            requests.onReply(opened.request(), opened);
+        } else if (message instanceof ToProcess.ShareNames names) {
+            requests.onReply(names.request(), names);
+        } else if (message instanceof ToProcess.Resolved resolved) {
+            requests.onReply(resolved.request(), resolved);
+        } else if (message instanceof ToProcess.AdminReply reply) {
+            requests.onReply(reply.request(), reply);
+        } else if (message instanceof ToProcess.Failed failed) {
+            requests.onFailed(failed);
+        }
+    }
+
+    @Override
+    public void onDrained() {
+        calls.sendUnsent();
+    }
+
+    @Override
+    public void onSessionLost() {
+        views.onSessionLost();
+    }
+
+    @Override
+    public void onRejected(Problem problem) {
+        if (problem.code() == Problem.Code.WRONG_CLUSTER) {
+            LOG.error("This connection is closed for good, as its copies are of another cluster. {}", problem.text());
+            close(problem);
+        } else if (Problems.toRefusal(problem) == RefusalReason.DENIED
+                || problem.code() == Problem.Code.WRONG_VERSION) {
+            // Once it has worked, a new token or another gateway may yet make it work again.
+            if (!connected.completeExceptionally(Problems.toException(problem))) {
+                LOG.warn("{}", problem.text());
+            }
+        }
+    }
+
+    @Override
+    public void onState(ConnectionState state) {
+        watchers.onState(state);
+    }
+
+    @Override
+    public void onView(View view, @Nullable Trail trail) {
+        ids.onLoggedTime(view.time());
+        calls.onView(view, trail != null);
+        if (trail != null) {
+            watchers.onView(view, trail);
+            openings.advance();
+        }
+    }
+
+    @Override
+    public void onShareClosed() {
+        openings.advance();
+        calls.onView(views.latest(), true);
+    }
+}

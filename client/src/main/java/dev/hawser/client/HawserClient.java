@@ -1,0 +1,210 @@
+package dev.hawser.client;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Hawser;
+import dev.hawser.HawserException;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.Share;
+import dev.hawser.Snapshot;
+import dev.hawser.Subscription;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
+import dev.hawser.Watcher;
+import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Problem;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The one implementation of {@link Hawser}: it carries calls from the application's threads to an {@link Engine}. */
+public final class HawserClient implements Hawser {
+    private static final Problem CLOSED = new Problem(Problem.Code.UNAVAILABLE, "The connection has been closed.");
+
+    private final Engine engine;
+    private final BooleanSupplier mayBlock;
+    private volatile boolean closing;
+
+    HawserClient(ClientSettings settings, Loop loop, Dialer dialer, BooleanSupplier mayBlock) {
+        this.mayBlock = mayBlock;
+        engine = new Engine(settings, loop, dialer);
+        engine.inbox.post(engine.connection::start);
+    }
+
+    /**
+     * Starts a client in a world of the caller's, such as a simulation. It starts no threads, keeps trying to connect
+     * until it is closed, and throws from every call that would block.
+     */
+    public static HawserClient start(ClientSettings settings, Loop loop, Dialer dialer) {
+        return new HawserClient(settings, loop, dialer, () -> false);
+    }
+
+    /** Completes on the loop, when a gateway first accepts the client, or rejects its token or version. */
+    public CompletableFuture<@Nullable Void> connected() {
+        return engine.connected;
+    }
+
+    /** Completes on the loop, once the client has no more use for it. */
+    CompletableFuture<@Nullable Void> closed() {
+        return engine.closed;
+    }
+
+    String trouble() {
+        return engine.connection.trouble().text();
+    }
+
+    @Override
+    public List<Share> open(List<String> names) {
+        return await(() -> engine.questions.open(names, false));
+    }
+
+    @Override
+    public CompletableFuture<List<Share>> openAsync(List<String> names) {
+        return offLoop(engine.questions.open(names, false));
+    }
+
+    @Override
+    public List<Share> create(List<String> names) {
+        return await(() -> engine.questions.open(names, true));
+    }
+
+    @Override
+    public CompletableFuture<List<Share>> createAsync(List<String> names) {
+        return offLoop(engine.questions.open(names, true));
+    }
+
+    @Override
+    public List<String> list(String prefix) {
+        return await(() -> engine.questions.list(prefix));
+    }
+
+    /** Does what {@link #list} does, without blocking. */
+    public CompletableFuture<List<String>> listAsync(String prefix) {
+        return offLoop(engine.questions.list(prefix));
+    }
+
+    @Override
+    public <T extends @Nullable Object> Outcome<T> tryTransact(
+            TransactionOptions options, Function<Transaction, T> body) {
+        requireMayBlock();
+        return engine.bodies.transact(options, body);
+    }
+
+    @Override
+    public <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(
+            TransactionOptions options, Function<Transaction, T> body) {
+        return engine.bodies.start(options, body);
+    }
+
+    @Override
+    public TransactionId newTransactionId() {
+        return engine.ids.mintForLater();
+    }
+
+    @Override
+    public Resolution resolve(TransactionId id) {
+        try {
+            return await(() -> engine.questions.resolve(id));
+        } catch (UnavailableException interrupted) {
+            return new Resolution.Unknown();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Resolution> resolveAsync(TransactionId id) {
+        return offLoop(engine.questions.resolve(id));
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        return engine.views.latest();
+    }
+
+    @Override
+    public Subscription watch(Executor executor, Watcher watcher) {
+        return engine.watchers.watch(
+                Objects.requireNonNull(executor), Objects.requireNonNull(watcher), engine.views::latest);
+    }
+
+    @Override
+    public ConnectionState state() {
+        return closing ? ConnectionState.CLOSED : engine.connection.state();
+    }
+
+    @Override
+    public Subscription watchState(Executor executor, Consumer<ConnectionState> listener) {
+        return engine.watchers.watchState(
+                Objects.requireNonNull(executor), Objects.requireNonNull(listener), engine.connection::state);
+    }
+
+    @Override
+    public String admin(String command, String argumentsJson) {
+        return await(() -> engine.questions.admin(command, argumentsJson));
+    }
+
+    /** Does what {@link #admin} does, without blocking. */
+    public CompletableFuture<String> adminAsync(String command, String argumentsJson) {
+        return offLoop(engine.questions.admin(command, argumentsJson));
+    }
+
+    @Override
+    public void close() {
+        closing = true;
+        engine.inbox.post(() -> engine.close(CLOSED));
+    }
+
+    /** Keeps the stages that an application adds to a future off the loop. */
+    private <T> CompletableFuture<T> offLoop(CompletableFuture<T> onLoop) {
+        var result = new CompletableFuture<T>();
+        onLoop.whenComplete((value, failure) -> engine.completions.execute(() -> {
+            if (failure == null) {
+                result.complete(value);
+            } else {
+                result.completeExceptionally(
+                        failure instanceof CompletionException wrapper && wrapper.getCause() != null
+                                ? wrapper.getCause()
+                                : failure);
+            }
+        }));
+        return result;
+    }
+
+    private <T> T await(Supplier<CompletableFuture<T>> question) {
+        requireMayBlock();
+        try {
+            return question.get().get();
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException("The thread was interrupted while it waited for the cluster.");
+        } catch (ExecutionException failed) {
+            throw rethrown(failed);
+        }
+    }
+
+    /** Gives a failure the caller's stack in place of the loop's, which would tell nobody anything. */
+    static HawserException rethrown(ExecutionException failed) {
+        if (failed.getCause() instanceof HawserException cause) {
+            cause.fillInStackTrace();
+            return cause;
+        }
+        return new HawserException("The client failed unexpectedly.", failed);
+    }
+
+    private void requireMayBlock() {
+        if (!mayBlock.getAsBoolean()) {
+            throw new IllegalStateException("This call blocks, and would stop the connection's own thread, on which it "
+                    + "was made. Use its asynchronous form, or give the watcher or callback an executor.");
+        }
+    }
+}

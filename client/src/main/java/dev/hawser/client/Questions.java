@@ -1,0 +1,141 @@
+package dev.hawser.client;
+
+import dev.hawser.Resolution;
+import dev.hawser.Share;
+import dev.hawser.TransactionId;
+import dev.hawser.UnavailableException;
+import dev.hawser.client.connection.Connection;
+import dev.hawser.client.connection.Problems;
+import dev.hawser.client.connection.Requests;
+import dev.hawser.client.threads.Inbox;
+import dev.hawser.client.transaction.TransactionIds;
+import dev.hawser.client.view.Openings;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** The calls other than transactions that need the cluster. Any thread may make them. Their futures complete on the loop. */
+final class Questions {
+    private static final int MAX_UNANSWERED = 100_000;
+
+    private final long timeoutMicros;
+    private final Loop loop;
+    private final Inbox inbox;
+    private final Connection connection;
+    private final Requests requests;
+    private final Openings openings;
+    private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
+
+    Questions(
+            ClientSettings settings,
+            Loop loop,
+            Inbox inbox,
+            Connection connection,
+            Requests requests,
+            Openings openings) {
+        this.timeoutMicros = ClientSettings.toMicros(settings.deadline());
+        this.loop = loop;
+        this.inbox = inbox;
+        this.connection = connection;
+        this.requests = requests;
+        this.openings = openings;
+    }
+
+    CompletableFuture<List<Share>> open(List<String> names, boolean create) {
+        List<String> copied = List.copyOf(names);
+        return onLoop(result -> openings.open(copied, create, timeoutMicros, result));
+    }
+
+    CompletableFuture<List<String>> list(String prefix) {
+        Objects.requireNonNull(prefix);
+        return ask(number -> new ToGateway.ListShares(number, prefix), ToProcess.ShareNames.class)
+                .thenApply(reply -> List.copyOf(reply.names()));
+    }
+
+    CompletableFuture<String> admin(String command, String arguments) {
+        Objects.requireNonNull(command);
+        Objects.requireNonNull(arguments);
+        return ask(number -> new ToGateway.Admin(number, command, arguments), ToProcess.AdminReply.class)
+                .thenApply(ToProcess.AdminReply::result);
+    }
+
+    CompletableFuture<Resolution> resolve(TransactionId id) {
+        if (!TransactionIds.isWellFormed(id)) {
+            throw new IllegalArgumentException("No transaction can have the id " + id + ". Check how it was copied.");
+        }
+        var result = new CompletableFuture<Resolution>();
+        ask(number -> new ToGateway.Resolve(number, TransactionIds.toKernel(id)), ToProcess.Resolved.class)
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        result.complete(toResolution(reply));
+                    } else if (failure instanceof UnavailableException) {
+                        result.complete(new Resolution.Unknown());
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+        return result;
+    }
+
+    void close() {
+        List.copyOf(unanswered).forEach(this::failAsClosed);
+    }
+
+    private static Resolution toResolution(ToProcess.Resolved reply) {
+        return switch (reply.resolution()) {
+            case COMMITTED -> new Resolution.Committed(reply.time());
+            case ABORTED -> new Resolution.Aborted();
+            case EXPIRED -> new Resolution.Expired();
+        };
+    }
+
+    private <R extends ToProcess> CompletableFuture<R> ask(IntFunction<ToGateway> message, Class<R> replyType) {
+        return onLoop(result -> {
+            Requests.Request request = requests.send(
+                    message,
+                    replyType,
+                    result::complete,
+                    problem -> result.completeExceptionally(Problems.toException(problem)));
+            Timer deadline = loop.schedule(
+                    timeoutMicros,
+                    () -> result.completeExceptionally(
+                            new UnavailableException("No answer came in time. " + request.obstacle())));
+            result.whenComplete((reply, failure) -> {
+                deadline.cancel();
+                request.cancel();
+            });
+        });
+    }
+
+    @SuppressWarnings("CollectionUndefinedEquality") // Futures are told apart by identity.
+    private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> start) {
+        var result = new CompletableFuture<T>();
+        boolean taken = inbox.post(() -> {
+            if (unanswered.size() >= MAX_UNANSWERED) {
+                result.completeExceptionally(new UnavailableException(
+                        "This connection has too many unanswered calls. Wait for some to end."));
+                return;
+            }
+            unanswered.add(result);
+            result.whenComplete((value, failure) -> unanswered.remove(result));
+            start.accept(result);
+        });
+        if (!taken) {
+            failAsClosed(result);
+        }
+        return result;
+    }
+
+    private void failAsClosed(CompletableFuture<?> result) {
+        result.completeExceptionally(
+                new UnavailableException(connection.trouble().text()));
+    }
+}

@@ -1,0 +1,280 @@
+package dev.hawser.client.connection;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.client.ClientSettings;
+import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a session with some gateway, and decides the {@link ConnectionState}.
+ *
+ * <p>The state follows how long no gateway has answered, not whether a link is up. A process whose gateway dies is
+ * therefore never shown as disconnected if the next one answers in time.
+ */
+public final class Connection {
+    /** A link that has been silent for this long is dropped: 1.5 s. */
+    static final int DEAD_LINK_TICKS = 6;
+
+    /** Commits are refused after this long: 1.75 s, which leaves a tick to reach the next gateway. */
+    private static final int DISCONNECTED_TICKS = 7;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final long TICK_MICROS = Micros.ofMillis(250);
+    private static final int SETTLED_TICKS = 4;
+    private static final int MAX_WELCOME_TICKS = 12;
+    private static final int FIRST_MOVE_TICKS = 4;
+    private static final int MAX_MOVE_TICKS = 120;
+    private static final long FIRST_REDIAL_MICROS = Micros.ofMillis(40);
+    private static final long MAX_REDIAL_MICROS = Micros.ofSeconds(1);
+
+    private final Loop loop;
+    private final Dialer dialer;
+    private final Listener listener;
+    private final ClientSettings settings;
+    private final Tokens tokens;
+    private final Probes probes = new Probes();
+    private final Alarm redial;
+    private @Nullable AddressBook addresses;
+    private @Nullable Timer ticker;
+    private @Nullable Session session;
+    private long cluster;
+    private int failedSessions;
+    private int silentTicks = DISCONNECTED_TICKS;
+    private int degradedTicks;
+    private int moveAfterTicks = FIRST_MOVE_TICKS;
+    private Set<Integer> unavailable = Set.of();
+    private volatile ConnectionState state = ConnectionState.DISCONNECTED;
+    private volatile Problem trouble;
+
+    public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
+        this.settings = settings;
+        this.loop = loop;
+        this.dialer = dialer;
+        this.listener = listener;
+        tokens = new Tokens(settings.token(), settings.executor(), loop);
+        redial = new Alarm(loop, this::dial);
+        trouble = new Problem(Problem.Code.UNAVAILABLE, "None of " + settings.addresses() + " has answered yet.");
+    }
+
+    public void start() {
+        ticker = loop.every(TICK_MICROS, this::tick);
+        dial();
+    }
+
+    /** Returns the state. Any thread may call it. */
+    public ConnectionState state() {
+        return state;
+    }
+
+    /** Returns why the last session ended, or could not be had. Any thread may call it. */
+    public Problem trouble() {
+        return trouble;
+    }
+
+    public Probes probes() {
+        return probes;
+    }
+
+    /** Tells whether a gateway has answered lately enough for commits to be taken on. */
+    public boolean isAnswering() {
+        return state == ConnectionState.CONNECTED || state == ConnectionState.DEGRADED;
+    }
+
+    /** Tells whether there is a session to send on. */
+    public boolean isUp() {
+        return session != null && session.isWelcomed();
+    }
+
+    public boolean isCongested() {
+        return session != null && session.isCongested();
+    }
+
+    /** Tells whether the gateway has said that it cannot reach the share's group. */
+    public boolean isUnavailable(int share) {
+        return !unavailable.isEmpty() && unavailable.contains(share);
+    }
+
+    public void send(ToGateway message) {
+        send(message.encode());
+    }
+
+    /** Sends at the end of this turn of the loop, or drops the message if there is no session. */
+    public void send(byte[] message) {
+        if (session != null && session.isWelcomed()) {
+            session.send(message);
+        }
+    }
+
+    public void flush() {
+        if (session != null) {
+            session.flush();
+        }
+    }
+
+    public void close(Problem why) {
+        trouble = why;
+        redial.cancel();
+        if (ticker != null) {
+            ticker.cancel();
+        }
+        if (session != null) {
+            session.flush();
+            session.close();
+            session = null;
+        }
+        enter(ConnectionState.CLOSED);
+    }
+
+    private void dial() {
+        int patienceTicks =
+                Math.min(DEAD_LINK_TICKS + failedSessions / addresses().size(), MAX_WELCOME_TICKS);
+        ToGateway.Hello hello = listener.hello(cluster, tokens.current());
+        session = new Session(this, loop, dialer, addresses().next(), hello, patienceTicks);
+    }
+
+    private void tick() {
+        silentTicks = Math.min(silentTicks + 1, DISCONNECTED_TICKS);
+        tokens.refreshIfDue();
+        if (session != null && session.tickAndIsDead()) {
+            abandon(session, "it does not answer");
+        } else if (session != null && session.isWelcomed()) {
+            tend(session);
+        }
+        updateState();
+    }
+
+    private void tend(Session current) {
+        current.renew(tokens.current());
+        send(new ToGateway.Probe(probes.next(loop.nowMicros())));
+        if (current.ageTicks() < SETTLED_TICKS && unavailable.isEmpty()) {
+            return;
+        }
+        failedSessions = 0;
+        if (unavailable.isEmpty()) {
+            addresses().restartPass();
+            moveAfterTicks = FIRST_MOVE_TICKS;
+            degradedTicks = 0;
+        } else if (++degradedTicks >= moveAfterTicks && addresses().size() > 1) {
+            // The gateway may be the one that is cut off. If it is the group, moving is useless, so it gets rarer.
+            moveAfterTicks = Math.min(2 * moveAfterTicks, MAX_MOVE_TICKS);
+            abandon(current, "it cannot reach some of the open shares");
+        }
+    }
+
+    void onMessage(Session from, ToProcess message) {
+        if (message instanceof ToProcess.Welcome welcome) {
+            onWelcome(from, welcome);
+        } else if (message instanceof ToProcess.Goodbye goodbye) {
+            onGoodbye(from, goodbye.problem());
+        } else if (message instanceof ToProcess.Pulse pulse) {
+            probes.onAnswered(pulse.probe(), loop.nowMicros());
+            unavailable = Set.copyOf(pulse.unavailable());
+            updateState();
+            listener.onMessage(pulse);
+        } else {
+            listener.onMessage(message);
+        }
+    }
+
+    private void onWelcome(Session from, ToProcess.Welcome welcome) {
+        if (cluster != 0 && cluster != welcome.cluster()) {
+            onGoodbye(from, new Problem(Problem.Code.WRONG_CLUSTER, "It belongs to another cluster."));
+            return;
+        }
+        cluster = welcome.cluster();
+        if (settings.learnsGateways()) {
+            addresses().learn(welcome.gateways());
+        }
+        degradedTicks = 0;
+        send(new ToGateway.Probe(probes.next(loop.nowMicros())));
+        updateState();
+        listener.onWelcome(welcome);
+    }
+
+    private void onGoodbye(Session from, Problem problem) {
+        var told = new Problem(problem.code(), "Gateway " + from.address + " says: " + problem.text());
+        abandon(from, told);
+        // An address that was only learned may since have gone to some other cluster, which says nothing about ours.
+        if (addresses().isGiven(from.address)) {
+            listener.onRejected(told);
+        }
+    }
+
+    void onSignOfLife() {
+        silentTicks = 0;
+    }
+
+    void onDrained() {
+        listener.onDrained();
+    }
+
+    void abandon(Session lost, String reason) {
+        abandon(lost, new Problem(Problem.Code.UNAVAILABLE, "Gateway " + lost.address + " failed: " + reason + "."));
+    }
+
+    private void abandon(Session lost, Problem problem) {
+        if (lost.isWelcomed()) {
+            LOG.info("Reconnecting. {}", problem.text());
+        }
+        lost.close();
+        session = null;
+        trouble = problem;
+        tokens.refresh();
+        int failedPasses = Math.min(failedSessions++ / addresses().size(), 10);
+        long spreadMicros = Math.min(FIRST_REDIAL_MICROS << failedPasses, MAX_REDIAL_MICROS);
+        redial.ringBy(loop.nowMicros() + loop.random().nextLong(spreadMicros));
+        listener.onSessionLost();
+    }
+
+    private void updateState() {
+        if (silentTicks >= DISCONNECTED_TICKS) {
+            enter(ConnectionState.DISCONNECTED);
+        } else {
+            enter(unavailable.isEmpty() ? ConnectionState.CONNECTED : ConnectionState.DEGRADED);
+        }
+    }
+
+    private void enter(ConnectionState next) {
+        if (state != next && state != ConnectionState.CLOSED) {
+            state = next;
+            listener.onState(next);
+        }
+    }
+
+    /** Made on first use, because shuffling needs the loop's randomness and the constructor runs on another thread. */
+    private AddressBook addresses() {
+        if (addresses == null) {
+            addresses = new AddressBook(settings.addresses(), loop.random());
+        }
+        return addresses;
+    }
+
+    /** The rest of the client, as its connection sees it. */
+    public interface Listener {
+        /** Says what the process holds, to start a session. */
+        ToGateway.Hello hello(long cluster, String token);
+
+        /** A session has begun. Nothing that was sent before is known to it. */
+        void onWelcome(ToProcess.Welcome welcome);
+
+        void onMessage(ToProcess message);
+
+        void onDrained();
+
+        void onSessionLost();
+
+        /** A gateway has ended or declined a session. Another is tried, unless the listener closes the connection. */
+        void onRejected(Problem problem);
+
+        void onState(ConnectionState state);
+    }
+}

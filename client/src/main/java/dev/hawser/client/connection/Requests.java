@@ -1,0 +1,118 @@
+package dev.hawser.client.connection;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that await their one reply. Each is repeated in every new session, and after a passing problem. */
+public final class Requests {
+    private static final long RETRY_MICROS = Micros.ofMillis(200);
+
+    private final Loop loop;
+    private final Connection connection;
+    private final Map<Integer, Request> byNumber = new LinkedHashMap<>();
+    private int lastNumber;
+
+    public Requests(Loop loop, Connection connection) {
+        this.loop = loop;
+        this.connection = connection;
+    }
+
+    /**
+     * Sends a request, now or once there is a session.
+     *
+     * @param message makes the request, given its number
+     */
+    public <R extends ToProcess> Request send(
+            IntFunction<ToGateway> message, Class<R> replyType, Consumer<R> onReply, Consumer<Problem> onFailure) {
+        lastNumber = lastNumber % Integer.MAX_VALUE + 1;
+        Consumer<ToProcess> checked = reply -> {
+            ByteReader.require(replyType.isInstance(reply), "a reply does not fit its request");
+            onReply.accept(replyType.cast(reply));
+        };
+        var request = new Request(lastNumber, message.apply(lastNumber), checked, onFailure);
+        byNumber.put(request.number, request);
+        request.transmit();
+        return request;
+    }
+
+    public void onWelcome() {
+        byNumber.values().forEach(Request::transmit);
+    }
+
+    public void onReply(int number, ToProcess reply) {
+        Request request = byNumber.remove(number);
+        if (request != null) {
+            request.onReply.accept(reply);
+        }
+    }
+
+    public void onFailed(ToProcess.Failed failed) {
+        Request request = byNumber.get(failed.request());
+        if (request == null) {
+            return;
+        }
+        if (isPassing(failed.problem()) && !(request.message instanceof ToGateway.Admin)) {
+            request.retryLater(failed.problem());
+        } else {
+            request.cancel();
+            request.onFailure.accept(failed.problem());
+        }
+    }
+
+    private static boolean isPassing(Problem problem) {
+        return switch (problem.code()) {
+            case OVERLOADED, UNAVAILABLE, TRY_ELSEWHERE -> true;
+            default -> false;
+        };
+    }
+
+    /** A request that has not been answered. */
+    public final class Request {
+        private final int number;
+        private final ToGateway message;
+        private final Consumer<ToProcess> onReply;
+        private final Consumer<Problem> onFailure;
+        private final Alarm retry = new Alarm(loop, this::transmit);
+        private @Nullable Problem lastProblem;
+
+        private Request(int number, ToGateway message, Consumer<ToProcess> onReply, Consumer<Problem> onFailure) {
+            this.number = number;
+            this.message = message;
+            this.onReply = onReply;
+            this.onFailure = onFailure;
+        }
+
+        /** Stops repeating it. A reply that still comes is ignored. */
+        public void cancel() {
+            retry.cancel();
+            byNumber.remove(number);
+        }
+
+        /** Says, for people, why there is no answer yet. */
+        public String obstacle() {
+            if (!connection.isAnswering()) {
+                return connection.trouble().text();
+            }
+            return lastProblem == null ? "The cluster has not answered; check its status." : lastProblem.text();
+        }
+
+        private void retryLater(Problem problem) {
+            lastProblem = problem;
+            retry.ringBy(loop.nowMicros() + RETRY_MICROS + loop.random().nextLong(RETRY_MICROS));
+        }
+
+        private void transmit() {
+            retry.cancel();
+            connection.send(message);
+        }
+    }
+}

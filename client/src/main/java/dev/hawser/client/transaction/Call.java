@@ -1,0 +1,177 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.AbortReason;
+import dev.hawser.Conflict;
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.client.connection.Problems;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of {@code transact}. The loop and the thread that runs the body take turns with it: the loop hands it over
+ * with {@link Caller#runAgain}, and gets the {@link Run} back through its inbox.
+ */
+final class Call {
+    /** What the call is waiting for. */
+    enum Stage {
+        /** Its body, which runs or is about to. */
+        RUNNING,
+        /** A session with room for its attempt. */
+        UNSENT,
+        /** The answer to its attempt. This is the only stage in which its outcome can be unknown. */
+        SENT,
+        /** Other calls of this process that use the same keys. */
+        IN_LINE,
+        AWAITING_TURN,
+        AWAITING_CHANGE,
+        IN_DOUBT,
+        /** The view to hold its commit. */
+        COMMITTED,
+        DONE
+    }
+
+    /** Whoever made the call, as the loop sees it. */
+    interface Caller {
+        void runAgain();
+
+        void end(Ending ending);
+    }
+
+    private static final long ANSWER_MICROS = Micros.ofMillis(100);
+
+    final TxId id;
+    final TransactionId publicId;
+    final TransactionOptions options;
+    final long startMicros;
+    final long deadlineMicros;
+    final Caller caller;
+
+    // Written by the loop, and read by the next run.
+    int nextAttempt = 1;
+    long rank;
+
+    // Written by the body's thread.
+    volatile int runs;
+    boolean knownToLoop;
+
+    // The rest belongs to the loop.
+    Stage stage = Stage.RUNNING;
+    long stageSinceMicros;
+    boolean reported;
+
+    /** How long its slowest run took, the wait for a thread included. */
+    long runMicros;
+
+    /** The view's time when the loop first saw the call. It can only commit later than that. */
+    long earliestTime;
+
+    /** The last run's draft, kept only while its reads may have to be compared with a later view. */
+    @Nullable
+    Draft draft;
+
+    @Nullable
+    Submission submission;
+
+    @Nullable
+    Object value;
+
+    int copiesSent;
+    long resendAtMicros;
+    long commitTime;
+
+    /** What it last lost on or waited for, which is blamed if the deadline comes. */
+    AbortReason obstacle = AbortReason.CONFLICT;
+
+    @Nullable
+    Spot contested;
+
+    final List<Lines.Line> lines = new ArrayList<>(4);
+    int linesAwaited;
+    int timesInLine;
+
+    @Nullable
+    Turn turn;
+
+    Call(TxId id, TransactionOptions options, long startMicros, long deadlineMicros, Caller caller) {
+        this.id = id;
+        this.publicId = TransactionIds.toPublic(id);
+        this.options = options;
+        this.startMicros = startMicros;
+        this.deadlineMicros = deadlineMicros;
+        this.caller = caller;
+        stageSinceMicros = startMicros;
+    }
+
+    Submission submission() {
+        return Objects.requireNonNull(submission);
+    }
+
+    /** Returns when it stops sending. A rerun sent at the last moment would turn a plain abort into an unknown. */
+    long lastSendMicros() {
+        return deadlineMicros - (runs == 1 ? 0 : Math.min(ANSWER_MICROS, (deadlineMicros - startMicros) / 10));
+    }
+
+    boolean isInFlight() {
+        return stage == Stage.SENT || stage == Stage.COMMITTED;
+    }
+
+    boolean holdsTurn() {
+        return turn != null && turn.isHeld();
+    }
+
+    @SuppressWarnings("NullAway") // The value is of the body's type, which may include null.
+    Ending committed(boolean inView) {
+        return Ending.of(new Outcome.Committed<@Nullable Object>(publicId, commitTime, runs, inView, value));
+    }
+
+    Ending aborted(AbortReason reason) {
+        Conflict conflict = contested == null
+                ? null
+                : new Conflict(contested.share.name(), CollectionKey.describe(contested.key), options.label());
+        return Ending.of(new Outcome.Aborted<>(publicId, reason, runs, conflict));
+    }
+
+    Ending refused(RefusalReason reason, String advice) {
+        return Ending.of(new Outcome.Refused<>(publicId, reason, advice));
+    }
+
+    Ending refused(Problem problem) {
+        return refused(Problems.toRefusal(problem), problem.text());
+    }
+
+    /** Ends the call for a denial that no rerun would cure. */
+    Ending denied(Denial.Reason reason) {
+        return switch (reason) {
+            case GUARD_FAILED ->
+                aborted(
+                        contested != null && submission().bounds(contested)
+                                ? AbortReason.OUT_OF_BOUNDS
+                                : AbortReason.GUARD_FAILED);
+            case FENCED -> aborted(AbortReason.FENCED);
+            case OBJECT_TOO_LARGE ->
+                refused(
+                        RefusalReason.TOO_LARGE,
+                        "An update would take %s past the limit of %,d bytes. Split it into several objects."
+                                .formatted(
+                                        contested == null ? "an object" : CollectionKey.describe(contested.key),
+                                        Fields.MAX_OBJECT_BYTES));
+            case ID_UNUSABLE ->
+                refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
+            default ->
+                refused(
+                        RefusalReason.INVALID,
+                        "Its id or snapshot is from a time that this cluster has not reached. Run it with a new id.");
+        };
+    }
+}

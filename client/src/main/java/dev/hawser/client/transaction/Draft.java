@@ -1,0 +1,172 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.ShareNotOpenException;
+import dev.hawser.TransactionId;
+import dev.hawser.client.raw.RawTransaction;
+import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.view.ShareHandle;
+import dev.hawser.client.view.View;
+import dev.hawser.client.view.Views;
+import dev.hawser.kernel.keys.Key;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a body: its snapshot, and its private work on each share that it touches. */
+final class Draft implements RawTransaction {
+    /** Why the library ended a run before the body returned. */
+    enum Stop {
+        NEWER_SHARE,
+        IN_DOUBT,
+        AWAITS_CHANGE
+    }
+
+    private final TransactionId id;
+    private final int run;
+    private final View snapshot;
+    private final Views views;
+    private final Map<String, Touch> touches = new LinkedHashMap<>(4);
+    private boolean over;
+
+    /** Recorded as well as thrown, so that a body which swallows the signal still cannot commit. */
+    private @Nullable Stop stop;
+
+    private @Nullable Spot doubtful;
+
+    Draft(TransactionId id, int run, Views views) {
+        this.id = id;
+        this.run = run;
+        this.snapshot = views.latest();
+        this.views = views;
+    }
+
+    @Override
+    public TransactionId id() {
+        return id;
+    }
+
+    @Override
+    public int attempt() {
+        return run;
+    }
+
+    @Override
+    public long snapshotTime() {
+        return snapshot.time();
+    }
+
+    @Override
+    @SuppressWarnings("TypeParameterUnusedInFormals") // It never returns.
+    public <T extends @Nullable Object> T awaitChange() {
+        requireRunning();
+        throw stop(Stop.AWAITS_CHANGE);
+    }
+
+    @Override
+    public ShareWriter writer(String share) {
+        requireRunning();
+        Touch touch = touches.get(share);
+        if (touch == null) {
+            touch = touch(share);
+            touches.put(share, touch);
+        }
+        return touch.writer;
+    }
+
+    void end() {
+        over = true;
+    }
+
+    @Nullable
+    Stop stop() {
+        return stop;
+    }
+
+    /** Returns the key in doubt that stopped the run. */
+    Spot doubtful() {
+        return Objects.requireNonNull(doubtful);
+    }
+
+    Collection<Touch> touches() {
+        return touches.values();
+    }
+
+    /** Returns a share that the run used and that has been closed since, or null. */
+    @Nullable
+    ShareHandle closedShare() {
+        for (Touch touch : touches.values()) {
+            if (touch.share.isClosed()) {
+                return touch.share;
+            }
+        }
+        return null;
+    }
+
+    /** Returns a key that the run read and that has another value in the view, or null. */
+    @Nullable
+    Spot overwrittenIn(View view) {
+        for (Touch touch : touches.values()) {
+            ShareCopy copy = view.find(touch.share.name());
+            if (copy != null && !copy.equals(touch.unchangedIn)) {
+                Key key = touch.writer.firstChangedRead(copy);
+                if (key != null) {
+                    return new Spot(touch.share, key);
+                }
+                touch.unchangedIn = copy;
+            }
+        }
+        return null;
+    }
+
+    private Touch touch(String share) {
+        ShareCopy copy = snapshot.find(share);
+        if (copy == null || snapshot.handle(share).isClosed()) {
+            if (views.latest().holds(share)) {
+                throw stop(Stop.NEWER_SHARE);
+            }
+            throw new ShareNotOpenException(share);
+        }
+        ShareHandle handle = snapshot.handle(share);
+        return new Touch(handle, new ShareWriter(copy, key -> {
+            doubtful = new Spot(handle, key);
+            throw stop(Stop.IN_DOUBT);
+        }));
+    }
+
+    private Error stop(Stop why) {
+        stop = stop == null ? why : stop;
+        return new RunStopped();
+    }
+
+    private void requireRunning() {
+        if (over) {
+            throw new IllegalStateException(
+                    "This transaction's body has returned. Use a transaction only inside its body.");
+        }
+    }
+
+    /** The run's work on one share. */
+    static final class Touch {
+        final ShareHandle share;
+        final ShareWriter writer;
+        private ShareCopy unchangedIn;
+
+        Touch(ShareHandle share, ShareWriter writer) {
+            this.share = share;
+            this.writer = writer;
+            unchangedIn = writer.base();
+        }
+    }
+
+    /** Unwinds a body. It is an error so that ordinary handlers of exceptions let it pass. */
+    private static final class RunStopped extends Error {
+        private static final long serialVersionUID = 1;
+
+        RunStopped() {
+            super("The library has ended this run of the transaction. A body must not catch this.", null, false, false);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package dev.hawser.client.transaction;
+
+import org.jspecify.annotations.Nullable;
+
+/** How one run of a body ended. */
+sealed interface Run {
+    /** It returned, and what it did can be sent. */
+    record Ready(
+            Draft draft, Submission submission, @Nullable Object value) implements Run {}
+
+    /** It has to wait for something that it read: to change, or to come out of doubt. */
+    record Stopped(Draft draft) implements Run {}
+
+    /** It has settled the call without the cluster. */
+    record Settled(Ending ending) implements Run {}
+}

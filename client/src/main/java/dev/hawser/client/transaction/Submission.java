@@ -1,0 +1,148 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.RefusalReason;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.view.ShareHandle;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.wire.ToGateway;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A finished run, ready to send. It is made on the body's thread, so that the loop has little left to do. */
+final class Submission {
+    private static final Comparator<Draft.Touch> BY_SHARE = Comparator.comparingInt(touch -> touch.share.id());
+
+    final Attempt attempt;
+    final byte[] message;
+    final List<ShareHandle> shares = new ArrayList<>(2);
+
+    /** The single keys that it uses, by how. */
+    final List<Spot> readAndWritten = new ArrayList<>(4);
+
+    final List<Spot> onlyRead = new ArrayList<>(0);
+    final List<Spot> onlyWritten = new ArrayList<>(0);
+
+    /** Seals a draft, or throws {@link Unsendable}. */
+    Submission(Draft draft, TxId id, int number, long rank, long heardThrough) {
+        List<Draft.Touch> touches = new ArrayList<>(draft.touches());
+        touches.sort(BY_SHARE);
+        List<Part> parts = new ArrayList<>(touches.size());
+        for (Draft.Touch touch : touches) {
+            Part part = touch.writer.toPart(touch.share.id());
+            if (!part.reads().isEmpty()
+                    || !part.guards().isEmpty()
+                    || !part.writes().isEmpty()) {
+                check(touch.share, part);
+                parts.add(part);
+                shares.add(touch.share);
+                noteSpots(touch, part);
+            }
+        }
+        attempt = new Attempt(id, number, rank, draft.snapshotTime(), heardThrough, parts);
+        var out = new ByteWriter(512);
+        new ToGateway.Submit(attempt).write(out);
+        if (out.size() > Attempt.MAX_BYTES) {
+            throw new Unsendable(
+                    RefusalReason.TOO_LARGE,
+                    "It has %,d bytes of reads and writes, and the limit is %,d. Split the work into several transactions."
+                            .formatted(out.size(), Attempt.MAX_BYTES));
+        }
+        message = out.toArray();
+    }
+
+    boolean touchesNothing() {
+        return shares.isEmpty();
+    }
+
+    /** Returns where the attempt was denied, or null if no key is to blame. */
+    @Nullable
+    Spot spotOf(Denial denial) {
+        for (ShareHandle share : shares) {
+            if (share.id() == denial.share()) {
+                return new Spot(share, denial.key());
+            }
+        }
+        return null;
+    }
+
+    boolean bounds(Spot spot) {
+        return attempt.parts().stream()
+                .filter(part -> part.share() == spot.share.id())
+                .flatMap(part -> part.guards().stream())
+                .anyMatch(guard -> guard instanceof Guard.Between && guard.key().equals(spot.key));
+    }
+
+    private void noteSpots(Draft.Touch touch, Part part) {
+        for (Write write : part.writes()) {
+            if (write instanceof Change || write instanceof Write.PatchIfPresent) {
+                (touch.writer.hasRead(write.key()) ? readAndWritten : onlyWritten)
+                        .add(new Spot(touch.share, write.key()));
+            }
+        }
+        for (Span read : part.reads()) {
+            if (read instanceof Key key && touch.writer.writesTo(key).isEmpty()) {
+                onlyRead.add(new Spot(touch.share, key));
+            }
+        }
+    }
+
+    /** Catches here what a gateway would end the whole session for. */
+    private static void check(ShareHandle share, Part part) {
+        for (Write write : part.writes()) {
+            if (objectBytes(write) > Fields.MAX_OBJECT_BYTES) {
+                throw new Unsendable(
+                        RefusalReason.TOO_LARGE,
+                        "%s in share '%s' has %,d bytes, and the limit is %,d. Split it into several objects."
+                                .formatted(
+                                        CollectionKey.describe(write.key()),
+                                        share.name(),
+                                        objectBytes(write),
+                                        Fields.MAX_OBJECT_BYTES));
+            }
+        }
+        try {
+            part.check();
+        } catch (MalformedException broken) {
+            throw new Unsendable(
+                    RefusalReason.INVALID, "In share '" + share.name() + "', " + broken.getMessage() + ".");
+        }
+    }
+
+    private static int objectBytes(Write write) {
+        if (write instanceof Change.Put put) {
+            return put.object().length;
+        } else if (write instanceof Change.Patch patch) {
+            return patch.fields().length;
+        } else if (write instanceof Write.PatchIfPresent patch) {
+            return patch.fields().length;
+        }
+        return write instanceof Write.Append append ? append.object().length : 0;
+    }
+
+    /** A run has broken a limit or a rule. */
+    static final class Unsendable extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final RefusalReason reason;
+        final String advice;
+
+        Unsendable(RefusalReason reason, String advice) {
+            super(advice, null, false, false);
+            this.reason = reason;
+            this.advice = advice;
+        }
+    }
+}

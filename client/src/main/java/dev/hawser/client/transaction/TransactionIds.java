@@ -1,0 +1,112 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.TransactionId;
+import dev.hawser.kernel.objects.TxId;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/**
+ * Mints ids, and says how far their outcomes have been heard. Any thread may use it.
+ *
+ * <p>Groups keep a commit for longer if its sender may not have heard of it. An origin acknowledges with one number, so
+ * after an unknown outcome that number must never rise again, and the process takes a new origin.
+ */
+public final class TransactionIds {
+    private static final int MAX_UNUSED = 250_000;
+    private static final int MAX_REMEMBERED = 10_000;
+
+    private final Set<Long> ownOrigins = new LinkedHashSet<>();
+    private final Set<TxId> unused = new LinkedHashSet<>();
+    private final Set<TxId> usedForOthers = new LinkedHashSet<>();
+    private final AtomicLong lastBirth = new AtomicLong();
+    private volatile Origin origin = new Origin(0, 0);
+    private volatile long loggedTime;
+
+    /** Called on the loop. */
+    public void onWelcome(int owner, RandomGenerator random) {
+        if (origin.number == 0 || origin.owner != owner) {
+            takeOrigin(owner, random);
+        }
+    }
+
+    /** Notes a time that some group has logged. Called on the loop. */
+    public void onLoggedTime(long time) {
+        if (time > loggedTime) {
+            loggedTime = time;
+        }
+    }
+
+    /** Mints an id for the application to bring back with a transaction. */
+    public synchronized TransactionId mintForLater() {
+        TxId id = mint();
+        remember(unused, id, MAX_UNUSED);
+        return toPublic(id);
+    }
+
+    public static TxId toKernel(TransactionId id) {
+        return new TxId(id.owner(), id.origin(), id.birth());
+    }
+
+    /** Tells whether the wire can carry the id, which is so for every id that was really minted. */
+    public static boolean isWellFormed(TransactionId id) {
+        return id.owner() >= 0 && id.birth() >= 0;
+    }
+
+    static TransactionId toPublic(TxId id) {
+        return new TransactionId(id.owner(), id.origin(), id.birth());
+    }
+
+    TxId mint() {
+        long earliest = loggedTime;
+        Origin current = origin;
+        return new TxId(current.owner, current.number, lastBirth.updateAndGet(last -> Math.max(last + 1, earliest)));
+    }
+
+    /** Spends an id that the application brought. Groups would take a second call's attempts for copies of the first's. */
+    synchronized boolean spend(TxId id) {
+        return ownOrigins.contains(id.origin()) ? unused.remove(id) : remember(usedForOthers, id, MAX_REMEMBERED);
+    }
+
+    long heardThrough(TxId id) {
+        Origin current = origin;
+        return current.number == id.origin() ? current.heardThrough : 0;
+    }
+
+    /** Called on the loop, with a time at or below which no unfinished call can commit. */
+    void onHeardThrough(long time) {
+        origin.heardThrough = time;
+    }
+
+    /** Called on the loop. */
+    void onUnknown(TxId id, RandomGenerator random) {
+        if (origin.number == id.origin()) {
+            takeOrigin(origin.owner, random);
+        }
+    }
+
+    private synchronized void takeOrigin(int owner, RandomGenerator random) {
+        origin = new Origin(owner, random.nextLong() | 1);
+        remember(ownOrigins, origin.number, MAX_REMEMBERED);
+    }
+
+    private static <T> boolean remember(Set<T> set, T element, int limit) {
+        boolean added = set.add(element);
+        if (set.size() > limit) {
+            set.remove(set.iterator().next());
+        }
+        return added;
+    }
+
+    private static final class Origin {
+        final int owner;
+        final long number;
+        volatile long heardThrough;
+
+        Origin(int owner, long number) {
+            this.owner = owner;
+            this.number = number;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.view.ShareHandle;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a call that has lost asks the leaders for: which keys, and for how long. */
+final class Turn {
+    private static final long LEAST_LEASE_MICROS = Micros.ofMillis(50);
+    private static final long LONGEST_LEASE_MICROS = Micros.ofSeconds(30);
+    private static final int MAX_DOUBLINGS = 9;
+    private static final int MAX_LOSSES = 64;
+    private static final int MAX_CLAIMS = 512;
+
+    /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
+    private final Map<Claim, ShareHandle> lostOn = new LinkedHashMap<>();
+
+    private List<Claim> claims = List.of();
+    private int request;
+    private int turnsLost;
+    private int attemptBytes;
+    private boolean asked;
+    private boolean held;
+    private boolean usedByLastAttempt;
+
+    /** Works out the claims for the next request. */
+    void onLoss(Submission lost, @Nullable Spot spot) {
+        turnsLost += usedByLastAttempt ? 1 : 0;
+        usedByLastAttempt = false;
+        attemptBytes = lost.message.length;
+        Set<Claim> all = new LinkedHashSet<>(Claim.of(lost.attempt));
+        if (spot != null && lostOn.size() < MAX_LOSSES) {
+            all.stream()
+                    .filter(claim ->
+                            claim.share() == spot.share.id() && claim.span().contains(spot.key))
+                    .forEach(claim -> lostOn.put(claim, spot.share));
+            // Without it, blind writes could keep the key marked for ever: a turn holds off those who write what it
+            // reads.
+            lostOn.put(new Claim(spot.share.id(), spot.key, Claim.Mode.READ), spot.share);
+        }
+        lostOn.values().removeIf(ShareHandle::isClosed);
+        all.addAll(lostOn.keySet());
+        claims = all.size() <= MAX_CLAIMS ? List.copyOf(all) : widened(all);
+    }
+
+    ToGateway.AskTurn ask(Call call, long roundTripMicros) {
+        asked = true;
+        held = false;
+        // A lease matters only when its holder stalls, so it is generous. It allows a microsecond for ten bytes.
+        long neededMicros = LEAST_LEASE_MICROS + 2 * (call.runMicros + roundTripMicros) + attemptBytes / 10;
+        long leaseMicros = Math.min(neededMicros << Math.min(turnsLost, MAX_DOUBLINGS), LONGEST_LEASE_MICROS);
+        return new ToGateway.AskTurn(call.id, ++request, call.rank, leaseMicros, call.options.label(), claims);
+    }
+
+    /** Tells whether the grant answers the latest request, and if so begins the turn. */
+    boolean onGranted(int grantedRequest) {
+        held = grantedRequest == request;
+        return held;
+    }
+
+    boolean isHeld() {
+        return held;
+    }
+
+    void onSubmit() {
+        usedByLastAttempt = held;
+        end();
+    }
+
+    /** Forgets the turn, and tells whether the gateway may still have it. */
+    boolean end() {
+        boolean wasAsked = asked;
+        asked = false;
+        held = false;
+        return wasAsked;
+    }
+
+    /** Replaces a great many claims with one range for each share and mode. */
+    private static List<Claim> widened(Set<Claim> claims) {
+        Map<List<Integer>, Claim> widest = new LinkedHashMap<>();
+        for (Claim claim : claims) {
+            widest.merge(List.of(claim.share(), claim.mode().ordinal()), claim, Turn::spanning);
+        }
+        return List.copyOf(widest.values());
+    }
+
+    private static Claim spanning(Claim a, Claim b) {
+        Key from = Collections.min(List.of(a.span().from(), b.span().from()));
+        Key to = Collections.max(List.of(endOf(a.span()), endOf(b.span())));
+        return new Claim(a.share(), new KeyRange(from, to), a.mode());
+    }
+
+    private static Key endOf(Span span) {
+        return span instanceof KeyRange range ? range.to() : span.from().successor();
+    }
+}

@@ -1,0 +1,74 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.transaction.Call.Stage;
+import dev.hawser.client.view.View;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that wait for the view: to hold their commit, or to change something that they read. */
+final class ViewWaits {
+    private final PriorityQueue<Call> byCommitTime =
+            new PriorityQueue<>((a, b) -> Long.compare(a.commitTime, b.commitTime));
+    private final Set<Call> awaitingChange = new LinkedHashSet<>();
+
+    static boolean holds(View view, Call call) {
+        return view.time() >= call.commitTime && !view.isInDoubt(call.id);
+    }
+
+    static boolean hasChanged(View view, Call call) {
+        Draft draft = Objects.requireNonNull(call.draft);
+        return draft.closedShare() != null || draft.overwrittenIn(view) != null;
+    }
+
+    static boolean isInDoubt(View view, @Nullable Spot spot) {
+        if (spot == null) {
+            return false;
+        }
+        ShareCopy copy = view.find(spot.share.name());
+        return copy != null && copy.firstInDoubt(spot.key) != null;
+    }
+
+    void onStage(Call call, Stage next) {
+        if (call.stage == Stage.AWAITING_CHANGE) {
+            awaitingChange.remove(call);
+        }
+        if (next == Stage.AWAITING_CHANGE) {
+            awaitingChange.add(call);
+        }
+    }
+
+    void awaitCommit(Call call) {
+        byCommitTime.add(call);
+    }
+
+    void takeCommitsIn(View view, Consumer<Call> action) {
+        List<Call> inDoubt = new ArrayList<>(0);
+        while (!byCommitTime.isEmpty() && byCommitTime.element().commitTime <= view.time()) {
+            Call call = byCommitTime.remove();
+            if (call.stage == Stage.COMMITTED && holds(view, call)) {
+                action.accept(call);
+            } else if (call.stage == Stage.COMMITTED) {
+                inDoubt.add(call);
+            }
+        }
+        byCommitTime.addAll(inDoubt);
+    }
+
+    List<Call> changedIn(View view) {
+        return awaitingChange.isEmpty()
+                ? List.of()
+                : awaitingChange.stream().filter(call -> hasChanged(view, call)).toList();
+    }
+
+    /** Drops the calls that ended at their deadline, which a stuck view would otherwise keep for ever. */
+    void forgetEnded() {
+        byCommitTime.removeIf(call -> call.stage == Stage.DONE);
+    }
+}

@@ -1,0 +1,175 @@
+package dev.hawser.client.view;
+
+import dev.hawser.HawserException;
+import dev.hawser.NoSuchShareException;
+import dev.hawser.Share;
+import dev.hawser.UnavailableException;
+import dev.hawser.client.connection.Problems;
+import dev.hawser.client.connection.Requests;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The calls that wait for shares to join the view.
+ *
+ * <p>The gateway is asked for a name only while it neither has that share in the session nor is already being asked.
+ * Otherwise an answer could cross a close, and the two ends would disagree on whether the share is open.
+ */
+public final class Openings {
+    private static final Logger LOG = LoggerFactory.getLogger(Openings.class);
+
+    private final Loop loop;
+    private final Requests requests;
+    private final Views views;
+    private final Set<Opening> waiting = new LinkedHashSet<>();
+    private final Map<String, Requests.Request> askedFor = new HashMap<>();
+
+    public Openings(Loop loop, Requests requests, Views views) {
+        this.loop = loop;
+        this.requests = requests;
+        this.views = views;
+    }
+
+    public void open(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
+        var opening = new Opening(names, create, timeoutMicros, result);
+        waiting.add(opening);
+        advance(opening);
+    }
+
+    /** Ends the calls whose shares are all in the view, and asks for what the others lack. */
+    public void advance() {
+        if (!waiting.isEmpty()) {
+            List.copyOf(waiting).forEach(this::advance);
+        }
+    }
+
+    /** Asks for the shares that the new session's greeting had no room for, and those that were just joining. */
+    public void onWelcome() {
+        List<String> adrift = views.namesAdrift().stream()
+                .filter(name -> !askedFor.containsKey(name))
+                .toList();
+        if (!adrift.isEmpty()) {
+            ask(adrift, false, problem -> {
+                LOG.error("{} shares could not be opened again, and are now closed. {}", adrift.size(), problem.text());
+                adrift.stream().map(views::named).filter(Objects::nonNull).forEach(views::drop);
+            });
+        }
+        advance();
+    }
+
+    private void advance(Opening opening) {
+        View view = views.latest();
+        if (opening.distinct.stream().allMatch(view::holds)) {
+            opening.distinct.forEach(name -> Objects.requireNonNull(views.named(name)).handedOut = true);
+            opening.end();
+            opening.result.complete(
+                    opening.names.stream().<Share>map(view::handle).toList());
+            return;
+        }
+        List<String> lacking = opening.distinct.stream()
+                .filter(name -> views.named(name) == null && !askedFor.containsKey(name))
+                .toList();
+        if (!lacking.isEmpty()) {
+            ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking)));
+        }
+    }
+
+    private void ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
+        Requests.Request request = requests.send(
+                number -> new ToGateway.Open(number, names, create),
+                ToProcess.Opened.class,
+                opened -> onOpened(names, opened.shares()),
+                problem -> {
+                    names.forEach(askedFor::remove);
+                    onFailure.accept(problem);
+                    advance();
+                });
+        names.forEach(name -> askedFor.put(name, request));
+    }
+
+    private void onOpened(List<String> names, List<Integer> ids) {
+        names.forEach(askedFor::remove);
+        ByteReader.require(ids.size() == names.size(), "other shares are opened than were asked for");
+        for (int i = 0; i < ids.size(); i++) {
+            views.join(ids.get(i), names.get(i));
+        }
+        dropUnwanted(names);
+    }
+
+    private void fail(Opening opening, HawserException failure) {
+        opening.end();
+        dropUnwanted(opening.distinct);
+        opening.result.completeExceptionally(failure);
+    }
+
+    private void dropUnwanted(Collection<String> names) {
+        for (String name : names) {
+            LiveShare share = views.named(name);
+            if (share != null
+                    && !share.handedOut
+                    && waiting.stream().noneMatch(opening -> opening.distinct.contains(name))) {
+                views.drop(share);
+            }
+        }
+    }
+
+    private static HawserException toException(Problem problem, List<String> names) {
+        if (problem.code() != Problem.Code.NO_SUCH_SHARE) {
+            return Problems.toException(problem);
+        }
+        // The gateway's text names the one that is missing.
+        return new NoSuchShareException(names.stream()
+                .filter(problem.text()::contains)
+                .max(Comparator.comparingInt(String::length))
+                .orElse(String.join("' or '", names)));
+    }
+
+    /** One call of {@code open} or {@code create}. */
+    private final class Opening {
+        final List<String> names;
+        final Set<String> distinct;
+        final boolean create;
+        final CompletableFuture<List<Share>> result;
+        private final Timer deadline;
+
+        Opening(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
+            this.names = names;
+            this.distinct = new LinkedHashSet<>(names);
+            this.create = create;
+            this.result = result;
+            deadline = loop.schedule(timeoutMicros, this::expire);
+        }
+
+        void end() {
+            deadline.cancel();
+            waiting.remove(this);
+        }
+
+        private void expire() {
+            String obstacle = distinct.stream()
+                    .map(askedFor::get)
+                    .filter(Objects::nonNull)
+                    .map(Requests.Request::obstacle)
+                    .findFirst()
+                    .orElse("The copy has not arrived; check the cluster's status.");
+            String what = names.size() == 1 ? "Share '" + names.get(0) + "'" : names.size() + " shares";
+            fail(this, new UnavailableException(what + " could not be opened in time. " + obstacle));
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package dev.hawser.client.view;
+
+import dev.hawser.ShareNotOpenException;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.kernel.objects.TxId;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The open shares at one time. It points to no other view, so holding it pins one old copy and no chain. */
+public final class View implements RawSnapshot {
+    private final LongSupplier clockMicros;
+    private final Layout layout;
+    private final @Nullable ShareCopy[] copies;
+    private final Stamp stamp;
+
+    private View(LongSupplier clockMicros, Layout layout, @Nullable ShareCopy[] copies, Stamp stamp) {
+        this.clockMicros = clockMicros;
+        this.layout = layout;
+        this.copies = copies;
+        this.stamp = stamp;
+    }
+
+    static View empty(LongSupplier clockMicros) {
+        var stamp = new Stamp(0, clockMicros.getAsLong(), Set.of());
+        return new View(clockMicros, new Layout(List.of(), Map.of()), new ShareCopy[0], stamp);
+    }
+
+    /** Returns a view of just these shares. */
+    View of(Collection<LiveShare> shares, Stamp next) {
+        List<ShareHandle> handles = new ArrayList<>();
+        Map<String, Integer> slots = new HashMap<>();
+        for (LiveShare share : shares) {
+            slots.put(share.handle.name(), handles.size());
+            handles.add(share.handle);
+        }
+        return new View(clockMicros, new Layout(handles, slots), new ShareCopy[handles.size()], next)
+                .updated(shares, next);
+    }
+
+    /** Returns a view of the same shares, some of which have changed. */
+    View updated(Collection<LiveShare> changed, Stamp next) {
+        @Nullable ShareCopy[] nextCopies = changed.isEmpty() ? copies : copies.clone();
+        for (LiveShare share : changed) {
+            if (!share.handle.isClosed()) {
+                nextCopies[slotOf(share.handle.name())] = share.copy();
+            }
+        }
+        return new View(clockMicros, layout, nextCopies, next);
+    }
+
+    View without(String share) {
+        if (!holds(share)) {
+            return this;
+        }
+        @Nullable ShareCopy[] remaining = copies.clone();
+        remaining[slotOf(share)] = null;
+        return new View(clockMicros, layout, remaining, stamp);
+    }
+
+    @Override
+    public long time() {
+        return stamp.time;
+    }
+
+    @Override
+    public Duration age() {
+        // The clock's readings are rounded down, and an age may never be.
+        return Duration.of(clockMicros.getAsLong() - stamp.freshAtMicros + 1, ChronoUnit.MICROS);
+    }
+
+    @Override
+    public boolean holds(String share) {
+        return find(share) != null;
+    }
+
+    @Override
+    public ShareCopy reader(String share) {
+        ShareCopy copy = find(share);
+        if (copy == null) {
+            throw new ShareNotOpenException(share);
+        }
+        return copy;
+    }
+
+    public @Nullable ShareCopy find(String share) {
+        int slot = slotOf(share);
+        return slot < 0 ? null : copies[slot];
+    }
+
+    /** Returns the handle of a share that this view holds. */
+    public ShareHandle handle(String share) {
+        return layout.handles.get(slotOf(share));
+    }
+
+    public List<String> shares() {
+        return layout.handles.stream()
+                .map(ShareHandle::name)
+                .filter(this::holds)
+                .toList();
+    }
+
+    /** Tells whether some share shows a doubt in place of what the transaction writes. */
+    public boolean isInDoubt(TxId id) {
+        return !stamp.inDoubt.isEmpty() && stamp.inDoubt.contains(id);
+    }
+
+    @Override
+    public String toString() {
+        return "Snapshot at " + time();
+    }
+
+    private int slotOf(String share) {
+        return layout.slots.getOrDefault(share, -1);
+    }
+
+    /** Where each share's copy is. Views share it until a share is opened or closed. */
+    private record Layout(List<ShareHandle> handles, Map<String, Integer> slots) {}
+
+    /**
+     * What a view knows besides its shares.
+     *
+     * @param freshAtMicros the view holds every commit that was confirmed before this reading of the process's clock
+     */
+    record Stamp(long time, long freshAtMicros, Set<TxId> inDoubt) {}
+}

@@ -1,0 +1,256 @@
+package dev.hawser.client.view;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.client.connection.Connection;
+import dev.hawser.client.threads.Inbox;
+import dev.hawser.client.view.LiveShare.Standing;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns frames into views.
+ *
+ * <p>A frame's sections are <i>staged</i> in private editors as they come, and a broken link throws those away. Its end
+ * makes them the <i>received</i> state, from which a new session resumes. That state is then <i>published</i>, unless a
+ * commit has arrived only in part ({@link Doubts}) or a share is adrift.
+ */
+public final class Views {
+    /** A session's first message may have 16 KB. This leaves room for all but the token and the shares. */
+    private static final int HELLO_BYTES = 16_000;
+
+    private static final int MAX_ID_BYTES = 5;
+
+    private final Connection connection;
+    private final Inbox inbox;
+    private final Listener listener;
+    private final Map<Integer, LiveShare> byId = new LinkedHashMap<>();
+    private final Map<String, LiveShare> byName = new HashMap<>();
+    private final Doubts doubts = new Doubts();
+    private List<Integer> resumed = List.of();
+
+    private final List<LiveShare> staging = new ArrayList<>();
+    private final List<Trail.Stretch> stagedEntries = new ArrayList<>();
+    private boolean stagedCatchUp;
+    private long stagedThrough;
+
+    private long receivedTime;
+    private long freshAtMicros;
+    private final Set<LiveShare> adrift = new LinkedHashSet<>();
+    private final List<LiveShare> unpublished = new ArrayList<>();
+    private Trail trail = new Trail();
+    private boolean layoutStale;
+
+    /** Written under this object's lock, since any thread may take a share out of it. */
+    private volatile View latest;
+
+    public Views(Loop loop, Connection connection, Inbox inbox, Listener listener) {
+        this.connection = connection;
+        this.inbox = inbox;
+        this.listener = listener;
+        freshAtMicros = loop.nowMicros();
+        latest = View.empty(loop::nowMicros);
+    }
+
+    /** Returns the newest published view. Any thread may call it. */
+    public View latest() {
+        return latest;
+    }
+
+    /** Resumes as many shares as fit in the message, and sets the rest adrift. */
+    public ToGateway.Hello hello(long cluster, String token) {
+        int room = (HELLO_BYTES - token.getBytes(StandardCharsets.UTF_8).length) / MAX_ID_BYTES;
+        resumed = new ArrayList<>();
+        for (LiveShare share : byId.values()) {
+            if (share.standing == Standing.CURRENT && resumed.size() < room) {
+                resumed.add(share.handle.id());
+            } else {
+                share.standing = Standing.ADRIFT;
+                adrift.add(share);
+            }
+        }
+        return new ToGateway.Hello(ToGateway.VERSION, cluster, token, receivedTime, resumed);
+    }
+
+    public void onWelcome() {
+        for (int id : resumed) {
+            if (!byId.containsKey(id)) {
+                connection.send(new ToGateway.Close(id));
+            }
+        }
+    }
+
+    public void onSessionLost() {
+        for (LiveShare share : staging) {
+            share.dropStaged();
+            if (share.standing == Standing.JOINING) {
+                forget(share);
+            }
+        }
+        clearFrame();
+    }
+
+    public void onSection(Section section) {
+        LiveShare share = byId.get(section.share());
+        if (share == null || share.standing == Standing.ADRIFT) {
+            return;
+        }
+        if (!share.isStaging()) {
+            staging.add(share);
+        }
+        stagedThrough = Math.max(stagedThrough, share.stage(section, receivedTime));
+        if (section.kind() == Section.Kind.ENTRIES) {
+            stagedEntries.add(new Trail.Stretch(share.handle.name(), section.data()));
+        } else {
+            stagedCatchUp = true;
+        }
+    }
+
+    public void onFrameEnd(ToProcess.FrameEnd end) {
+        invariant(end.view() >= receivedTime, "the view goes back from %d to %d", receivedTime, end.view());
+        invariant(end.view() >= stagedThrough, "a frame to %d holds an entry at %d", end.view(), stagedThrough);
+        freshAtMicros = Math.max(freshAtMicros, connection.probes().sentMicros(end.probe()));
+        receivedTime = end.view();
+        boolean doubtsChanged = false;
+        for (LiveShare share : staging) {
+            if (share.standing != Standing.CURRENT) {
+                layoutStale = true;
+                adrift.remove(share);
+            }
+            doubtsChanged |= share.keepStaged();
+            unpublished.add(share);
+        }
+        if ((doubtsChanged && doubts.recount(byId.values())) || stagedCatchUp) {
+            trail.breakOff();
+        }
+        doubts.onFrame(stagedEntries, stagedCatchUp);
+        stagedEntries.forEach(trail::add);
+        clearFrame();
+        if (doubts.holdBackTheView() || !adrift.isEmpty()) {
+            holdBack();
+        } else {
+            publish();
+        }
+    }
+
+    @Nullable
+    LiveShare named(String name) {
+        return byName.get(name);
+    }
+
+    List<String> namesAdrift() {
+        return adrift.stream()
+                .filter(share -> share.standing == Standing.ADRIFT)
+                .map(share -> share.handle.name())
+                .toList();
+    }
+
+    /** Expects a copy of the share in the next frame. */
+    void join(int id, String name) {
+        LiveShare share = byName.get(name);
+        if (share == null) {
+            share = new LiveShare(new ShareHandle(id, name, this::close));
+            byId.put(id, share);
+            byName.put(name, share);
+        } else {
+            ByteReader.require(share.handle.id() == id, "a share has changed its id");
+            share.standing = Standing.REJOINING;
+        }
+        share.stageEmptyCopy();
+        staging.add(share);
+        stagedCatchUp = true;
+    }
+
+    /** Closes a share from the loop. */
+    void drop(LiveShare share) {
+        hide(share.handle);
+        forget(share);
+        staging.remove(share);
+        adrift.remove(share);
+        layoutStale = true;
+        if (!share.doubts().isEmpty() && doubts.recount(byId.values())) {
+            trail.breakOff();
+        }
+        if (share.standing != Standing.ADRIFT) {
+            connection.send(new ToGateway.Close(share.handle.id()));
+        }
+    }
+
+    private void close(ShareHandle handle) {
+        if (hide(handle)) {
+            inbox.post(() -> {
+                LiveShare share = byId.get(handle.id());
+                if (share != null && share.handle.isClosed()) {
+                    drop(share);
+                    listener.onShareClosed();
+                }
+            });
+        }
+    }
+
+    private synchronized boolean hide(ShareHandle handle) {
+        if (handle.isClosed()) {
+            return false;
+        }
+        handle.markClosed();
+        latest = latest.without(handle.name());
+        return true;
+    }
+
+    private void forget(LiveShare share) {
+        byId.remove(share.handle.id());
+        byName.remove(share.handle.name());
+    }
+
+    private void clearFrame() {
+        staging.clear();
+        stagedEntries.clear();
+        stagedCatchUp = false;
+        stagedThrough = 0;
+    }
+
+    /** Keeps what waits for publication from growing, however long the wait. */
+    private void holdBack() {
+        trail.limit();
+        layoutStale |= !unpublished.isEmpty();
+        unpublished.clear();
+    }
+
+    private void publish() {
+        var stamp = new View.Stamp(receivedTime, freshAtMicros, doubts.ids());
+        View view;
+        synchronized (this) {
+            view = layoutStale ? latest.of(byId.values(), stamp) : latest.updated(unpublished, stamp);
+            latest = view;
+        }
+        if (!layoutStale && unpublished.isEmpty()) {
+            listener.onView(view, null);
+            return;
+        }
+        Trail travelled = trail;
+        trail = new Trail();
+        layoutStale = false;
+        unpublished.clear();
+        listener.onView(view, travelled);
+    }
+
+    /** Hears, on the loop, what happens to the view. */
+    public interface Listener {
+        /** Takes a new view, and the way to it from the last one, or null if only its time and age are new. */
+        void onView(View view, @Nullable Trail trail);
+
+        void onShareClosed();
+    }
+}

@@ -1,0 +1,71 @@
+package dev.hawser.client.watch;
+
+import dev.hawser.Changes;
+import dev.hawser.Commit;
+import dev.hawser.client.raw.RawChanges;
+import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.view.View;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Tree;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The difference between two views, worked out only when it is asked for. */
+final class CatchUp implements Changes, RawChanges {
+    private final @Nullable View before;
+    private final View after;
+
+    CatchUp(@Nullable View before, View after) {
+        this.before = before;
+        this.after = after;
+    }
+
+    @Override
+    public boolean isCatchUp() {
+        return true;
+    }
+
+    /** Gives none: the entries that did come may be only parts of their commits. */
+    @Override
+    public List<Commit> commits() {
+        return List.of();
+    }
+
+    @Override
+    public Set<String> shares() {
+        Set<String> changed = new LinkedHashSet<>();
+        for (String share : after.shares()) {
+            visit(share, KeyRange.ORDINARY, key -> !changed.add(share));
+        }
+        return changed;
+    }
+
+    @Override
+    public void forEachKey(String share, KeyRange range, Consumer<Key> visitor) {
+        visit(share, range, key -> {
+            visitor.accept(key);
+            return true;
+        });
+    }
+
+    private void visit(String share, KeyRange range, Predicate<Key> visitor) {
+        ShareCopy newCopy = after.find(share);
+        if (newCopy == null) {
+            return;
+        }
+        ShareCopy oldCopy = before == null ? null : before.find(share);
+        Tree<byte[]> old = oldCopy == null ? Tree.empty() : oldCopy.tree();
+        Tree<byte[]> current = newCopy.tree();
+        // A fresh copy holds equal objects in new arrays.
+        old.diff(
+                current,
+                range,
+                key -> key.isReserved() || Arrays.equals(old.get(key), current.get(key)) || visitor.test(key));
+    }
+}

@@ -1,0 +1,92 @@
+package dev.hawser.client.watch;
+
+import dev.hawser.Changes;
+import dev.hawser.Commit;
+import dev.hawser.client.raw.RawChanges;
+import dev.hawser.client.view.Trail;
+import dev.hawser.client.view.View;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.objects.TxId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The commits between two views. Nothing is decoded until it is asked for. */
+final class LoggedChanges implements Changes, RawChanges {
+    private final Trail trail;
+    private final View view;
+    private volatile @Nullable List<Commit> commits;
+
+    LoggedChanges(Trail trail, View view) {
+        this.trail = trail;
+        this.view = view;
+    }
+
+    @Override
+    public boolean isCatchUp() {
+        return false;
+    }
+
+    @Override
+    public List<Commit> commits() {
+        List<Commit> known = commits;
+        if (known == null) {
+            known = merge();
+            commits = known;
+        }
+        return known;
+    }
+
+    @Override
+    public Set<String> shares() {
+        Set<String> shares = new LinkedHashSet<>();
+        commits().forEach(commit -> shares.addAll(commit.shares()));
+        return shares;
+    }
+
+    @Override
+    public void forEachKey(String share, KeyRange range, Consumer<Key> visitor) {
+        for (Trail.Stretch stretch : trail.stretches()) {
+            if (stretch.share().equals(share) && view.holds(share)) {
+                stretch.forEachEntry(entry -> LoggedCommit.visitKeys(entry, range, visitor));
+            }
+        }
+    }
+
+    /** Joins entries by id, not by time: a commit that was in doubt enters each share's log at a time of its own. */
+    private List<Commit> merge() {
+        Map<TxId, LoggedCommit> byId = new LinkedHashMap<>();
+        for (Trail.Stretch stretch : trail.stretches()) {
+            if (view.holds(stretch.share())) {
+                stretch.forEachEntry(entry -> {
+                    if (changesAnObject(entry)) {
+                        byId.computeIfAbsent(entry.id(), id -> new LoggedCommit(entry))
+                                .add(stretch.share(), entry);
+                    }
+                });
+            }
+        }
+        List<LoggedCommit> merged = new ArrayList<>(byId.values());
+        merged.sort(LoggedCommit.ORDER);
+        return Collections.unmodifiableList(merged);
+    }
+
+    private static boolean changesAnObject(LogEntry entry) {
+        for (ByteReader in = entry.changes().reader(); in.hasMore(); ) {
+            if (!Change.read(in).key().isReserved()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
