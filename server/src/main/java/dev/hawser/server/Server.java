@@ -109,7 +109,8 @@ public final class Server {
                 : null;
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
-                ? new Gateway(settings.gateway(), mesh, clock, leaders, authenticator, world.loop("hub"), lanes)
+                ? new Gateway(
+                        settings.gateway(), mesh, clock, leaders, catalog, authenticator, world.loop("hub"), lanes)
                 : null;
     }
 

@@ -3,44 +3,86 @@ package dev.hawser.server.gateway;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.sessions.Lane;
+import dev.hawser.server.gateway.sessions.Reception;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Leaders;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves processes: one hub that follows groups, and one lane of sessions on each of some loops. */
 public final class Gateway {
+    private final Loop hubLoop;
+    private final Hub hub;
+    private final Reception reception;
+    private final List<Lane> lanes = new ArrayList<>();
+
     /** Makes a gateway that does nothing until it is started. The hub's loop may also be a lane's. */
     public Gateway(
             GatewaySettings settings,
             Mesh mesh,
             ClusterClock clock,
             Leaders leaders,
+            Catalog catalog,
             Authenticator authenticator,
             Loop hubLoop,
-            List<Loop> laneLoops) {}
+            List<Loop> laneLoops) {
+        this.hubLoop = hubLoop;
+        this.hub = new Hub(settings, hubLoop, mesh, clock, leaders, catalog);
+        this.reception = new Reception(settings.maxSessions(), hub, catalog);
+        var shared = new Lane.Shared(
+                settings, mesh, clock, leaders, catalog, authenticator, hub, reception, new AtomicLong());
+        for (Loop loop : laneLoops) {
+            lanes.add(new Lane(lanes.size(), loop, shared));
+        }
+    }
 
     /** Starts the hub and the lanes, each on its loop. Any thread may call it. */
-    public void start() {}
+    public void start() {
+        hubLoop.execute(hub::start);
+        lanes.forEach(lane -> lane.loop().execute(lane::start));
+    }
 
     /** Starts a session on a new link. It is called on the lane's loop, which the link belongs to. */
     public Link.Listener accept(int lane, Link link) {
-        throw new UnsupportedOperationException();
+        return lanes.get(lane).accept(link);
     }
 
     /** Tells whether new sessions are welcome. Any thread may call it. */
     public boolean isReady() {
-        return false;
+        return reception.whyClosed() == null;
     }
 
     /** Lets commits in flight finish, and sends every process elsewhere. Any thread may call it. */
     public CompletableFuture<Void> drain() {
-        return CompletableFuture.completedFuture(null);
+        reception.startDraining();
+        return CompletableFuture.allOf(lanes.stream().map(Lane::drained).toArray(CompletableFuture<?>[]::new));
     }
 
     /** Gathers a report from the hub and the lanes, and completes on one of their loops. Any thread may call it. */
     public CompletableFuture<GatewayReport> report() {
-        throw new UnsupportedOperationException();
+        CompletableFuture<GatewayReport> report = CompletableFuture.supplyAsync(this::reportOnHub, hubLoop);
+        for (Lane lane : lanes) {
+            report = report.thenApplyAsync(soFar -> soFar.plus(lane.report()), lane.loop());
+        }
+        return report;
+    }
+
+    private GatewayReport reportOnHub() {
+        Hub.Holdings holdings = hub.holdings();
+        List<Integer> unreachable = holdings.groupsInUse().stream()
+                .filter(Routes::isUnreachable)
+                .map(GroupProgress::group)
+                .toList();
+        return new GatewayReport(
+                0, holdings.shares(), holdings.tailBytes(), 0, 0, new Counts().totals(), List.of(), unreachable);
     }
 }

@@ -1,6 +1,8 @@
 package dev.hawser.server.gateway;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a gateway is doing. The totals run from its start.
@@ -18,6 +20,31 @@ public record GatewayReport(
         List<Subscriber> slowest,
         List<Integer> unreachableGroups) {
 
+    private static final int SLOWEST_REPORTED = 10;
+
+    /** Returns the few of the sessions that are furthest behind, the slowest first. */
+    public static List<Subscriber> slowestOf(List<Subscriber> sessions) {
+        return sessions.stream()
+                .sorted(Comparator.comparingLong(Subscriber::lagMicros).reversed())
+                .limit(SLOWEST_REPORTED)
+                .toList();
+    }
+
+    /** Adds the report on another part of the same gateway. */
+    GatewayReport plus(GatewayReport other) {
+        return new GatewayReport(
+                sessions + other.sessions,
+                sharesHeld + other.sharesHeld,
+                tailBytes + other.tailBytes,
+                commitsInFlight + other.commitsInFlight,
+                turns + other.turns,
+                totals.plus(other.totals),
+                slowestOf(
+                        Stream.concat(slowest.stream(), other.slowest.stream()).toList()),
+                Stream.concat(unreachableGroups.stream(), other.unreachableGroups.stream())
+                        .toList());
+    }
+
     /** Counts of what has happened. */
     public record Totals(
             long committed,
@@ -28,7 +55,21 @@ public record GatewayReport(
             long netChanges,
             long freshCopies,
             long bytesSent,
-            long sessionsDropped) {}
+            long sessionsDropped) {
+
+        Totals plus(Totals other) {
+            return new Totals(
+                    committed + other.committed,
+                    denied + other.denied,
+                    refused + other.refused,
+                    turnsGranted + other.turnsGranted,
+                    frames + other.frames,
+                    netChanges + other.netChanges,
+                    freshCopies + other.freshCopies,
+                    bytesSent + other.bytesSent,
+                    sessionsDropped + other.sessionsDropped);
+        }
+    }
 
     /**
      * One session.

@@ -36,7 +36,7 @@ public record GatewaySettings(
             Micros.ofSeconds(10),
             20_000,
             8_192,
-            12_288);
+            16_384);
 
     public GatewaySettings withBeat(long micros) {
         return new GatewaySettings(

@@ -1,0 +1,45 @@
+package dev.hawser.server.gateway.commits;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.server.gateway.lane.Caller;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Routes;
+import org.jspecify.annotations.Nullable;
+
+/** Checks an attempt against the session that sent it, so that stores can trust what they are given. */
+final class AttemptCheck {
+    private AttemptCheck() {}
+
+    /**
+     * Returns why the attempt must be refused, or null.
+     *
+     * @throws MalformedException if no working client could have sent it
+     */
+    static @Nullable Problem problemWith(Attempt attempt, int bytes, Caller caller, Routes routes) {
+        if (bytes > Attempt.MAX_BYTES) {
+            return new Problem(Code.INVALID, "a commit may take at most " + Attempt.MAX_BYTES + " bytes");
+        }
+        attempt.check();
+        long highestTime = Math.max(attempt.id().birth(), Math.max(attempt.snapshot(), attempt.heardThrough()));
+        ByteReader.require(!routes.isImpossible(highestTime), "an attempt names a time far in the future");
+        if (attempt.id().owner() != caller.identity().owner()) {
+            return new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
+        }
+        for (Part part : attempt.parts()) {
+            OpenShare share = caller.share(part.share());
+            if (share == null) {
+                return new Problem(Code.INVALID, "share " + part.share() + " is not open in this session");
+            }
+            if (!share.writable() && !part.writes().isEmpty()) {
+                return new Problem(
+                        Code.FORBIDDEN,
+                        "the token grants no write right on " + share.entry().name());
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,258 @@
+package dev.hawser.server.gateway.commits;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToProcess.Committed;
+import dev.hawser.kernel.wire.ToProcess.Denied;
+import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.gateway.commits.InFlight.Request;
+import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.gateway.lane.Caller;
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Encoded;
+import dev.hawser.server.gateway.lane.Ranks;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.turns.Turns;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane.Voted;
+import dev.hawser.server.peers.Vote;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one lane. It is no coordinator: the groups decide among themselves, and would do so without it. It
+ * only makes sure that each of them gets its part, and reads the verdict off their votes.
+ */
+public final class Commits {
+    private static final long MAX_BYTES_IN_FLIGHT = 256 << 20;
+    private static final long BETTER_REASON_MICROS = Micros.ofMillis(200);
+    private static final int ENVELOPE_BYTES = 32;
+    private static final Problem OVERLOADED =
+            new Problem(Code.OVERLOADED, "too many commits are in flight; slow down and try again");
+    private static final Problem EXPIRED =
+            new Problem(Code.INVALID, "the transaction's id is older than the cluster keeps outcomes");
+
+    private final Routes routes;
+    private final Turns turns;
+    private final Counts counts;
+    private final Budget budget;
+    private final Map<AttemptId, InFlight> inFlight = new LinkedHashMap<>();
+    private final Map<Integer, GroupLoad> loads = new HashMap<>();
+
+    public Commits(GatewaySettings settings, Routes routes, Turns turns, Counts counts) {
+        this.routes = routes;
+        this.turns = turns;
+        this.counts = counts;
+        this.budget = new Budget(settings.commitsPerLane(), settings.commitsPerSession(), MAX_BYTES_IN_FLIGHT);
+    }
+
+    public Committer newCommitter(Caller caller) {
+        return new Committer(caller, budget.newAccount());
+    }
+
+    public int inFlightCount() {
+        return inFlight.size();
+    }
+
+    /** Takes an attempt that came in so many bytes. */
+    public void submit(Committer from, Attempt attempt, int bytes) {
+        Caller caller = from.caller();
+        var id = AttemptId.of(attempt);
+        Problem problem = AttemptCheck.problemWith(attempt, bytes, caller, routes);
+        if (problem != null) {
+            refuse(caller, id, problem);
+            return;
+        }
+        InFlight earlier = inFlight.get(id);
+        if (earlier != null && earlier.from.equals(from)) {
+            return;
+        }
+        NavigableMap<Integer, List<Part>> partsByGroup = split(caller, attempt);
+        problem = whyNotNow(from, partsByGroup.keySet());
+        if (problem != null || !from.account().tryTake(bytes)) {
+            refuse(caller, id, problem != null ? problem : OVERLOADED);
+            return;
+        }
+        if (earlier != null) {
+            // The process has come back in a new session, and the old one has not been found dead yet.
+            forget(earlier);
+        }
+        long rank = Ranks.admit(attempt.rank(), routes.clock().now());
+        List<Request> requests = requests(attempt, rank, bytes, partsByGroup);
+        Set<Integer> validating = attempt.writesNothing() ? Collections.emptySet() : partsByGroup.keySet();
+        var flight = new InFlight(id, rank, bytes, from, requests, turns.spend(caller, attempt.id(), validating));
+        inFlight.put(id, flight);
+        sendIfAllAreLed(flight);
+    }
+
+    private static NavigableMap<Integer, List<Part>> split(Caller caller, Attempt attempt) {
+        NavigableMap<Integer, List<Part>> partsByGroup = new TreeMap<>();
+        for (Part part : attempt.parts()) {
+            int group = Objects.requireNonNull(caller.share(part.share())).group();
+            partsByGroup.computeIfAbsent(group, unused -> new ArrayList<>(2)).add(part);
+        }
+        return partsByGroup;
+    }
+
+    private @Nullable Problem whyNotNow(Committer from, Set<Integer> groups) {
+        for (int group : groups) {
+            if (routes.isUnreachable(group)) {
+                return Routes.unavailable(group);
+            }
+            // A process with nothing else in flight is not the cause of an overload.
+            if (load(group).isFull() && !from.account().isEmpty()) {
+                return OVERLOADED;
+            }
+        }
+        return null;
+    }
+
+    private List<Request> requests(Attempt whole, long rank, int bytes, Map<Integer, List<Part>> partsByGroup) {
+        List<Integer> groups = List.copyOf(partsByGroup.keySet());
+        boolean readOnly = whole.writesNothing();
+        List<Request> requests = new ArrayList<>(groups.size());
+        partsByGroup.forEach((group, parts) -> {
+            var own = new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts);
+            Message message =
+                    readOnly ? new ToGroup.Check(routes.lane(), own) : new ToGroup.Validate(routes.lane(), groups, own);
+            requests.add(new Request(group, load(group), Encoded.of(message, bytes + ENVELOPE_BYTES)));
+        });
+        return requests;
+    }
+
+    /** A part that is prepared while another cannot be delivered holds back its group's views, so all wait together. */
+    private void sendIfAllAreLed(InFlight flight) {
+        for (Request request : flight.requests) {
+            if (routes.seemsLeaderless(request.group)) {
+                return;
+            }
+        }
+        flight.sent = true;
+        long nowMicros = routes.loop().nowMicros();
+        for (Request request : flight.requests) {
+            request.ask(routes, nowMicros);
+        }
+    }
+
+    public void take(Voted voted) {
+        InFlight flight = inFlight.get(voted.attempt());
+        Request request = flight == null ? null : flight.awaiting(voted.group());
+        if (flight == null || request == null) {
+            return;
+        }
+        long nowMicros = routes.loop().nowMicros();
+        request.voted(nowMicros);
+        if (voted.vote() instanceof Vote.Expired) {
+            expire(flight, request);
+            return;
+        }
+        Tally tally = flight.tally;
+        tally.count(voted.vote());
+        if (tally.isCommitted()) {
+            commit(flight);
+        } else if (tally.isDenied()) {
+            deny(flight);
+        } else if (tally.denial() != null) {
+            flight.denyAtMicros = Math.min(flight.denyAtMicros, nowMicros + BETTER_REASON_MICROS);
+        }
+    }
+
+    private void commit(InFlight flight) {
+        forget(flight);
+        counts.committed++;
+        flight.from.caller().send(new Committed(flight.id.id(), flight.id.number(), flight.tally.time()));
+        // A read-only attempt commits at its snapshot, a time that is the process's own and already in its view.
+        flight.from.caller().hurry(Math.min(flight.tally.time(), routes.clock().now()));
+    }
+
+    private void deny(InFlight flight) {
+        forget(flight);
+        counts.denied++;
+        Denial denial = Objects.requireNonNull(flight.tally.denial());
+        flight.from.caller().send(new Denied(flight.id.id(), flight.id.number(), flight.rank, denial));
+    }
+
+    private void expire(InFlight flight, Request request) {
+        forget(flight);
+        // After a repeat, it may be this very copy that committed before the group forgot. The process then hears
+        // nothing, and reports at its deadline that the outcome is unknown.
+        if (!request.wasRepeated()) {
+            refuse(flight.from.caller(), flight.id, EXPIRED);
+        }
+    }
+
+    private void refuse(Caller caller, AttemptId id, Problem problem) {
+        counts.refused++;
+        turns.end(caller, id.id());
+        caller.send(new Refused(id.id(), id.number(), problem));
+    }
+
+    private void forget(InFlight flight) {
+        inFlight.remove(flight.id);
+        flight.from.account().giveBack(flight.bytes);
+        for (Request request : flight.requests) {
+            request.abandon();
+        }
+        flight.afterVerdict.run();
+    }
+
+    public void leaderChanged(int group) {
+        long nowMicros = routes.loop().nowMicros();
+        for (InFlight flight : inFlight.values()) {
+            Request request = flight.awaiting(group);
+            if (request != null) {
+                request.ask(routes, nowMicros);
+            } else if (!flight.sent) {
+                sendIfAllAreLed(flight);
+            }
+        }
+    }
+
+    public void tick() {
+        long nowMicros = routes.loop().nowMicros();
+        loads.values().forEach(load -> load.tick(nowMicros));
+        for (InFlight flight : List.copyOf(inFlight.values())) {
+            if (flight.from.caller().isClosed()) {
+                forget(flight);
+            } else if (!flight.sent) {
+                sendOrRefuse(flight);
+            } else if (nowMicros >= flight.denyAtMicros) {
+                deny(flight);
+            } else {
+                flight.requests.forEach(request -> request.repeatIfDue(routes, nowMicros));
+            }
+        }
+    }
+
+    private void sendOrRefuse(InFlight flight) {
+        for (Request request : flight.requests) {
+            if (routes.isUnreachable(request.group)) {
+                forget(flight);
+                refuse(flight.from.caller(), flight.id, Routes.unavailable(request.group));
+                return;
+            }
+        }
+        sendIfAllAreLed(flight);
+    }
+
+    private GroupLoad load(int group) {
+        return loads.computeIfAbsent(
+                group, unused -> new GroupLoad(routes.loop().nowMicros()));
+    }
+}

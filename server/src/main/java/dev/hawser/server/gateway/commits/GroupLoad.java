@@ -1,0 +1,65 @@
+package dev.hawser.server.gateway.commits;
+
+import dev.hawser.kernel.runtime.Micros;
+
+/**
+ * Watches how long one group takes to vote. While most votes are slow, the group is given only as much as it gets
+ * through in half a second, which keeps it busy and keeps the wait bounded whatever its capacity is.
+ */
+final class GroupLoad {
+    private static final long WINDOW_MICROS = Micros.ofMillis(500);
+    private static final long SLOW_MICROS = Micros.ofMillis(400);
+    private static final int MIN_LIMIT = 256;
+
+    private int awaited;
+    private int limit = Integer.MAX_VALUE;
+    private long usualMicros;
+    private long windowStartMicros;
+    private int votes;
+    private int slowVotes;
+    private long totalMicros;
+
+    GroupLoad(long nowMicros) {
+        windowStartMicros = nowMicros;
+    }
+
+    void asked() {
+        awaited++;
+    }
+
+    void voted(long tookMicros) {
+        awaited--;
+        votes++;
+        totalMicros += tookMicros;
+        if (tookMicros > SLOW_MICROS) {
+            slowVotes++;
+        }
+    }
+
+    void abandoned() {
+        awaited--;
+    }
+
+    boolean isFull() {
+        return awaited >= limit;
+    }
+
+    /** Returns how long votes have taken lately. */
+    long usualMicros() {
+        return usualMicros;
+    }
+
+    void tick(long nowMicros) {
+        if (nowMicros - windowStartMicros < WINDOW_MICROS) {
+            return;
+        }
+        limit = slowVotes > votes / 2 ? Math.max(MIN_LIMIT, votes) : Integer.MAX_VALUE;
+        if (votes > 0) {
+            usualMicros = totalMicros / votes;
+        }
+        windowStartMicros = nowMicros;
+        votes = 0;
+        slowVotes = 0;
+        totalMicros = 0;
+    }
+}

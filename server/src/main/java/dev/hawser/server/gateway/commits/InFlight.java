@@ -1,0 +1,115 @@
+package dev.hawser.server.gateway.commits;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.gateway.lane.Encoded;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.AttemptId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An attempt that has been admitted and has no verdict yet. */
+final class InFlight {
+    private static final long FIRST_REPEAT_MICROS = Micros.ofMillis(300);
+    private static final long MAX_REPEAT_MICROS = Micros.ofSeconds(2);
+
+    /** A large attempt is given the time that it would take at this many bytes in a microsecond. */
+    private static final int SLOWEST_BYTES_PER_MICRO = 8;
+
+    final AttemptId id;
+    final long rank;
+    final int bytes;
+    final Committer from;
+    final Tally tally;
+    final List<Request> requests;
+
+    /** What to do about the attempt's turn once there is a verdict. */
+    final Runnable afterVerdict;
+
+    /** Whether any group has been sent it. Until then it can still be refused. */
+    boolean sent;
+
+    /** When to stop waiting for a better reason for its denial. */
+    long denyAtMicros = Long.MAX_VALUE;
+
+    InFlight(AttemptId id, long rank, int bytes, Committer from, List<Request> requests, Runnable afterVerdict) {
+        this.id = id;
+        this.rank = rank;
+        this.bytes = bytes;
+        this.from = from;
+        this.requests = requests;
+        this.afterVerdict = afterVerdict;
+        this.tally = new Tally(requests.size());
+    }
+
+    /** Returns the request to the group, if its vote is still awaited. */
+    @Nullable
+    Request awaiting(int group) {
+        for (Request request : requests) {
+            if (request.group == group && request.awaited) {
+                return request;
+            }
+        }
+        return null;
+    }
+
+    /** What one group is asked. */
+    static final class Request {
+        final int group;
+        final GroupLoad load;
+        private final Encoded message;
+        boolean awaited;
+        private int sendings;
+        private long askedAtMicros;
+        private long sentAtMicros;
+        private long repeatMicros;
+
+        Request(int group, GroupLoad load, Encoded message) {
+            this.group = group;
+            this.load = load;
+            this.message = message;
+        }
+
+        /** Sends it to a leader that has not had it. */
+        void ask(Routes routes, long nowMicros) {
+            if (!awaited) {
+                awaited = true;
+                load.asked();
+            }
+            askedAtMicros = nowMicros;
+            repeatMicros = FIRST_REPEAT_MICROS;
+            send(routes, nowMicros);
+        }
+
+        void repeatIfDue(Routes routes, long nowMicros) {
+            // Repeating what merely waits in a busy leader's queue would add to the load that made it wait.
+            long patienceMicros = Math.max(repeatMicros, Math.min(3 * load.usualMicros(), MAX_REPEAT_MICROS));
+            long transferMicros = (long) sendings * message.bytes().length() / SLOWEST_BYTES_PER_MICRO;
+            if (awaited && nowMicros - sentAtMicros >= patienceMicros + transferMicros) {
+                repeatMicros = Math.min(2 * repeatMicros, MAX_REPEAT_MICROS);
+                send(routes, nowMicros);
+            }
+        }
+
+        private void send(Routes routes, long nowMicros) {
+            sendings++;
+            sentAtMicros = nowMicros;
+            routes.send(group, message);
+        }
+
+        boolean wasRepeated() {
+            return sendings > 1;
+        }
+
+        void voted(long nowMicros) {
+            awaited = false;
+            load.voted(nowMicros - askedAtMicros);
+        }
+
+        void abandon() {
+            if (awaited) {
+                awaited = false;
+                load.abandoned();
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package dev.hawser.server.gateway.commits;
+
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToProcess.Resolution;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToLane.Fenced;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/** Finds out what became of ids, by fencing each in the directory and then in every group. */
+public final class Resolver {
+    private static final long REPEAT_MICROS = Micros.ofMillis(200);
+    private static final long PATIENCE_MICROS = Micros.ofSeconds(5);
+
+    private final Routes routes;
+    private final Catalog catalog;
+    private final Map<TxId, Inquiry> inquiries = new LinkedHashMap<>();
+
+    /** The outcome of an id. The time is that of the commit, or 0. */
+    public record Outcome(Resolution resolution, long time) {}
+
+    public Resolver(Routes routes, Catalog catalog) {
+        this.routes = routes;
+        this.catalog = catalog;
+    }
+
+    /** Answers on the lane's loop, and within some seconds. */
+    public void resolve(TxId id, Answer<Outcome> answer) {
+        Inquiry inquiry = inquiries.get(id);
+        if (inquiry == null) {
+            inquiry = new Inquiry(id);
+            inquiries.put(id, inquiry);
+            catalog.fence(id, routes.loop(), Answer.of(inquiry::fenceGroups, inquiry::fail));
+        }
+        inquiry.answers.add(answer);
+    }
+
+    public void take(Fenced fenced) {
+        Inquiry inquiry = inquiries.get(fenced.id());
+        if (inquiry != null) {
+            inquiry.take(fenced);
+        }
+    }
+
+    public void leaderChanged(int group) {
+        for (Inquiry inquiry : inquiries.values()) {
+            if (inquiry.unsettled.contains(group)) {
+                inquiry.ask(group);
+            }
+        }
+    }
+
+    public void tick() {
+        if (!inquiries.isEmpty()) {
+            List.copyOf(inquiries.values()).forEach(Inquiry::tick);
+        }
+    }
+
+    private final class Inquiry {
+        final List<Answer<Outcome>> answers = new ArrayList<>(1);
+
+        /** The groups that have yet to give a final word. It is empty until the directory has answered. */
+        final TreeSet<Integer> unsettled = new TreeSet<>();
+
+        private final TxId id;
+        private boolean anyExpired;
+        private long startedAtMicros;
+        private long askedAtMicros;
+
+        Inquiry(TxId id) {
+            this.id = id;
+        }
+
+        void fenceGroups(int groupCount) {
+            for (int group = 1; group <= groupCount; group++) {
+                unsettled.add(group);
+            }
+            startedAtMicros = routes.loop().nowMicros();
+            askAll();
+            concludeIfSettled();
+        }
+
+        void take(Fenced fenced) {
+            if (fenced.finding() == ToLane.Finding.UNDECIDED || !unsettled.remove(fenced.group())) {
+                return;
+            }
+            if (fenced.finding() == ToLane.Finding.COMMITTED) {
+                conclude(new Outcome(Resolution.COMMITTED, fenced.time()));
+            } else {
+                anyExpired |= fenced.finding() == ToLane.Finding.EXPIRED;
+                concludeIfSettled();
+            }
+        }
+
+        void tick() {
+            long nowMicros = routes.loop().nowMicros();
+            if (unsettled.isEmpty()) {
+                return;
+            }
+            if (nowMicros - startedAtMicros >= PATIENCE_MICROS) {
+                fail(new Problem(Problem.Code.UNAVAILABLE, "the outcome still depends on groups " + unsettled));
+            } else if (nowMicros - askedAtMicros >= REPEAT_MICROS) {
+                askAll();
+            }
+        }
+
+        private void askAll() {
+            askedAtMicros = routes.loop().nowMicros();
+            unsettled.forEach(this::ask);
+        }
+
+        void ask(int group) {
+            routes.send(group, new ToGroup.Fence(routes.lane(), id));
+        }
+
+        private void concludeIfSettled() {
+            if (unsettled.isEmpty()) {
+                conclude(new Outcome(anyExpired ? Resolution.EXPIRED : Resolution.ABORTED, 0));
+            }
+        }
+
+        private void conclude(Outcome outcome) {
+            inquiries.remove(id);
+            answers.forEach(answer -> answer.accept(outcome));
+        }
+
+        void fail(Problem problem) {
+            inquiries.remove(id);
+            answers.forEach(answer -> answer.fail(problem));
+        }
+    }
+}

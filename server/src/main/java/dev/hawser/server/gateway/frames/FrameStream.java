@@ -1,0 +1,289 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.ToProcess.FrameEnd;
+import dev.hawser.server.gateway.hub.Alarm;
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.lane.Routes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of one session. There is no queue of them: the stream remembers only the view of the last, and makes the
+ * next from whatever the hub has when the link is ready for it.
+ */
+public final class FrameStream {
+    /** With nothing else to say, a frame still moves the view this often. */
+    private static final long QUIET_MICROS = Micros.ofMillis(300);
+
+    private static final long FIRST_JOIN_CHECK_MICROS = 500;
+    private static final Timer NO_TIMER = () -> {};
+
+    private final Routes routes;
+    private final Pacer pacer;
+    private final Outlet outlet;
+    private final Counts counts;
+    private final ShareSet open = new ShareSet();
+    private final Joins joins;
+    private final Probes probes = new Probes();
+    private final TimeQueue afterFrames = new TimeQueue();
+    private final Runnable stir = this::stir;
+    private final Timer beat;
+    private Timer closedWait = NO_TIMER;
+    private Timer joinCheck = NO_TIMER;
+
+    /** The view of the last frame that was written in full. */
+    private long view;
+
+    private long lastFrameAtMicros;
+
+    /** The lowest and the highest time that the process waits for. */
+    private long hurryFrom = Alarm.NEVER;
+
+    private long hurryTo;
+    private boolean stirred;
+    private @Nullable Frame underWay;
+    private long probeUnderWay;
+    private boolean stepPosted;
+
+    /** Starts with shares of which the process has a copy at the view, and takes over the holds on them. */
+    public FrameStream(Routes routes, Pacer pacer, Outlet outlet, Counts counts, long view, List<OpenShare> shares) {
+        this.routes = routes;
+        this.pacer = pacer;
+        this.outlet = outlet;
+        this.counts = counts;
+        this.view = view;
+        this.joins = new Joins(routes, outlet, open);
+        this.lastFrameAtMicros = routes.loop().nowMicros() - (shares.isEmpty() ? 0 : QUIET_MICROS);
+        shares.forEach(open::add);
+        this.beat = pacer.onBeat(this::onBeat);
+    }
+
+    /** Has the shares join at one frame, or fails the request. It takes over the holds on them. */
+    public void join(int request, List<OpenShare> shares) {
+        joins.add(request, shares);
+        joinCheck.cancel();
+        checkJoinsAfter(FIRST_JOIN_CHECK_MICROS);
+    }
+
+    /** A join waits for several things that the hub does not announce, so it is tried at growing intervals. */
+    private void checkJoinsAfter(long delayMicros) {
+        joinCheck = routes.loop().schedule(delayMicros, () -> {
+            stir();
+            if (!joins.isEmpty() && delayMicros < pacer.beatMicros()) {
+                checkJoinsAfter(delayMicros + delayMicros / 4);
+            }
+        });
+    }
+
+    public void closeShare(int id) {
+        open.remove(id);
+        stir();
+    }
+
+    public @Nullable OpenShare share(int id) {
+        return open.get(id);
+    }
+
+    /** Returns the shares that are open or waiting to join. */
+    public List<OpenShare> heldShares() {
+        List<OpenShare> held = new ArrayList<>(Arrays.asList(open.shares()));
+        joins.shareSets().forEach(set -> held.addAll(Arrays.asList(set.shares())));
+        return held;
+    }
+
+    /** Returns how many shares are open or waiting to join. */
+    public int heldCount() {
+        return open.size() + joins.shareSets().stream().mapToInt(ShareSet::size).sum();
+    }
+
+    public void allowWriting(Predicate<String> writable) {
+        open.allowWriting(writable);
+        joins.shareSets().forEach(set -> set.allowWriting(writable));
+    }
+
+    public void probed(long number) {
+        probes.arrived(number, routes.hub().round());
+    }
+
+    public List<Integer> unavailableShares() {
+        if (open.unreachableGroup() == null) {
+            return List.of();
+        }
+        return Arrays.stream(open.shares())
+                .filter(share -> Routes.isUnreachable(share.tap().progress()))
+                .map(OpenShare::id)
+                .toList();
+    }
+
+    public long lagMicros() {
+        return open.size() == 0 ? 0 : Math.max(0, open.closed() - view);
+    }
+
+    /** See {@link Caller#hurry}. */
+    public void hurry(long time) {
+        if (time > view) {
+            hurryFrom = Math.min(hurryFrom, time);
+            hurryTo = Math.max(hurryTo, time);
+            stir();
+        }
+    }
+
+    /** See {@link Caller#afterFrame}. */
+    public Timer afterFrame(long time, Runnable task) {
+        if (time <= view) {
+            task.run();
+            return NO_TIMER;
+        }
+        hurry(time);
+        return afterFrames.add(time, task);
+    }
+
+    /** Has the stream look for work at the end of this turn of the loop, when it can join the turn's replies. */
+    public void stir() {
+        stirred = true;
+        outlet.flushSoon();
+    }
+
+    /** Must be called before each flush of the outlet. */
+    public void beforeFlush() {
+        if (stirred) {
+            stirred = false;
+            advance(false);
+        }
+    }
+
+    public void close() {
+        beat.cancel();
+        closedWait.cancel();
+        joinCheck.cancel();
+        underWay = null;
+        joins.clear();
+        open.clear();
+    }
+
+    private void onBeat() {
+        if (!joins.isEmpty()) {
+            joins.failHopeless();
+        }
+        advance(true);
+    }
+
+    private void advance(boolean onBeat) {
+        if (stepPosted || outlet.isCongested()) {
+            return;
+        }
+        if (underWay == null) {
+            underWay = nextFrame(onBeat);
+        }
+        if (underWay != null && underWay.isBulky()) {
+            postStep(underWay);
+        } else {
+            writePart();
+        }
+    }
+
+    private @Nullable Frame nextFrame(boolean onBeat) {
+        open.want(routes, hurryTo);
+        boolean hurried = hurryFrom != Alarm.NEVER && open.closed() >= hurryFrom;
+        if (!hurried) {
+            awaitClosed(hurryFrom);
+            if (!onBeat && joins.isEmpty()) {
+                return null;
+            }
+        }
+        Capture capture = Capture.of(open, view);
+        if (capture == null) {
+            return null;
+        }
+        boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedRound());
+        if (!joined && (joins.holdsViewBack() || !(onBeat || hurried))) {
+            return null;
+        }
+        if (capture.highest() < capture.lowest()) {
+            open.want(routes, capture.lowest());
+            return null;
+        }
+        // Without shares any time is a true view, but one that a server has not named could hold up the next open.
+        Frame frame = capture.toFrame(open.size() == 0 ? Math.max(view, hurryTo) : capture.highest(), counts);
+        if (onBeat && capture.newestEntry() > frame.view()) {
+            fetchHeldBack(capture.newestEntry(), frame);
+        }
+        if (!joined && !hurried && !isWorthSending(frame)) {
+            return null;
+        }
+        probeUnderWay = probes.advance(open, frame.view());
+        return frame;
+    }
+
+    /** One group has entries that another's closed time keeps from the process. */
+    private void fetchHeldBack(long newestEntry, Frame frame) {
+        if (frame.isEmpty()) {
+            // The process has had nothing of this beat, so it need not wait for the next.
+            hurry(newestEntry);
+        } else {
+            open.want(routes, newestEntry);
+        }
+    }
+
+    private boolean isWorthSending(Frame frame) {
+        return !frame.isEmpty()
+                || probes.canAdvance(open, frame.view())
+                || (open.size() > 0 && routes.loop().nowMicros() - lastFrameAtMicros >= QUIET_MICROS);
+    }
+
+    private void awaitClosed(long time) {
+        closedWait.cancel();
+        closedWait = time == Alarm.NEVER ? NO_TIMER : pacer.whenClosed(open.hindmost(), time, stir);
+    }
+
+    private void writePart() {
+        Frame frame = underWay;
+        if (frame == null) {
+            return;
+        }
+        if (frame.writePart(outlet.writer(frame.expectedBytes()))) {
+            finish(frame);
+        } else {
+            postStep(frame);
+        }
+    }
+
+    /** Goes on with the frame in a later task, by when the link has the last part and can tell if it is congested. */
+    private void postStep(Frame frame) {
+        stepPosted = true;
+        Runnable step = () -> {
+            stepPosted = false;
+            if (!outlet.isCongested()) {
+                writePart();
+            }
+        };
+        if (frame.isBulky()) {
+            pacer.inBulkRotation(step);
+        } else {
+            routes.loop().execute(step);
+        }
+    }
+
+    private void finish(Frame frame) {
+        underWay = null;
+        view = frame.view();
+        lastFrameAtMicros = routes.loop().nowMicros();
+        counts.frames++;
+        outlet.send(new FrameEnd(view, probeUnderWay));
+        afterFrames.runThrough(view);
+        hurryFrom = hurryTo > view ? Math.max(hurryFrom, view + 1) : Alarm.NEVER;
+        if (hurryFrom != Alarm.NEVER && open.size() == 0) {
+            routes.loop().execute(stir);
+        } else {
+            open.want(routes, hurryTo);
+            awaitClosed(hurryFrom);
+        }
+    }
+}

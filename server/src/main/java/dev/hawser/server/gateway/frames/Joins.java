@@ -1,0 +1,146 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToProcess.Failed;
+import dev.hawser.kernel.wire.ToProcess.Opened;
+import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.lane.Routes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The opens of one session that wait for their shares to be ready. Frames of the other shares go on meanwhile. */
+final class Joins {
+    private static final long UNREACHABLE_PATIENCE_MICROS = Micros.ofSeconds(2);
+    private static final long PATIENCE_MICROS = Micros.ofSeconds(60);
+
+    /**
+     * A group that is steadily slower than the others would never catch up with the view. So when a join has lacked
+     * nothing else for a while, the view waits for it during a part of each cycle.
+     */
+    private static final long CHASE_MICROS = Micros.ofMillis(100);
+
+    private static final long HOLD_MICROS = Micros.ofMillis(500);
+    private static final long CYCLE_MICROS = Micros.ofSeconds(2);
+
+    private final Routes routes;
+    private final Outlet outlet;
+    private final ShareSet open;
+    private final List<Join> waiting = new ArrayList<>();
+
+    private static final class Join {
+        final int request;
+        final List<Integer> ids;
+        final ShareSet shares = new ShareSet();
+        final long round;
+        final long askedAtMicros;
+        boolean chasing;
+        long chasingSinceMicros;
+
+        Join(int request, List<OpenShare> wanted, long round, long askedAtMicros) {
+            this.request = request;
+            this.ids = wanted.stream().map(OpenShare::id).toList();
+            this.round = round;
+            this.askedAtMicros = askedAtMicros;
+            wanted.forEach(shares::add);
+        }
+    }
+
+    Joins(Routes routes, Outlet outlet, ShareSet open) {
+        this.routes = routes;
+        this.outlet = outlet;
+        this.open = open;
+    }
+
+    void add(int request, List<OpenShare> shares) {
+        var join = new Join(request, shares, routes.hub().round(), routes.loop().nowMicros());
+        waiting.add(join);
+        for (GroupProgress group : join.shares.groups()) {
+            routes.hub().askLatestSoon(group);
+        }
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** Returns the sets of shares that wait. */
+    List<ShareSet> shareSets() {
+        return waiting.stream().map(join -> join.shares).toList();
+    }
+
+    /** Adds to the capture the opens that can join now, and announces them. If there are any, the frame must follow. */
+    boolean admit(Capture capture, long namedRound) {
+        return waiting.removeIf(join -> admit(join, capture, namedRound));
+    }
+
+    private boolean admit(Join join, Capture capture, long namedRound) {
+        long needed = capture.tryJoin(join.shares, join.shares.latestAfter(Math.max(join.round, namedRound)));
+        if (needed == 0) {
+            Arrays.stream(join.shares.shares()).forEach(open::add);
+            outlet.send(new Opened(join.request, join.ids));
+            return true;
+        }
+        join.shares.want(routes, needed);
+        open.want(routes, needed);
+        if (!join.chasing && lacksOnlyTime(join)) {
+            join.chasing = true;
+            join.chasingSinceMicros = routes.loop().nowMicros();
+        }
+        return false;
+    }
+
+    private static boolean lacksOnlyTime(Join join) {
+        return join.shares.latestAfter(join.round) <= join.shares.closed()
+                && Arrays.stream(join.shares.shares())
+                        .allMatch(share -> share.tap().window() != null);
+    }
+
+    /** Tells whether the view should stand still for a join to catch up. */
+    boolean holdsViewBack() {
+        return !waiting.isEmpty() && waiting.stream().anyMatch(this::holdsViewBack);
+    }
+
+    private boolean holdsViewBack(Join join) {
+        long phaseMicros = (routes.loop().nowMicros() - join.chasingSinceMicros) % CYCLE_MICROS;
+        return join.chasing
+                && phaseMicros >= CHASE_MICROS
+                && phaseMicros < CHASE_MICROS + HOLD_MICROS
+                && Arrays.stream(join.shares.groups()).noneMatch(group -> routes.seemsLeaderless(group.group()));
+    }
+
+    void failHopeless() {
+        waiting.removeIf(join -> {
+            Problem problem = whyHopeless(join);
+            if (problem != null) {
+                join.shares.clear();
+                outlet.send(new Failed(join.request, problem));
+            }
+            return problem != null;
+        });
+    }
+
+    private @Nullable Problem whyHopeless(Join join) {
+        long waitedMicros = routes.loop().nowMicros() - join.askedAtMicros;
+        if (waitedMicros < UNREACHABLE_PATIENCE_MICROS) {
+            return null;
+        }
+        GroupProgress own = join.shares.unreachableGroup();
+        GroupProgress blocking = own != null ? own : open.unreachableGroup();
+        if (blocking != null) {
+            return Routes.unavailable(blocking.group());
+        }
+        return waitedMicros < PATIENCE_MICROS
+                ? null
+                : new Problem(Problem.Code.UNAVAILABLE, "the gateway could not bring the shares up to date in time");
+    }
+
+    void clear() {
+        waiting.forEach(join -> join.shares.clear());
+        waiting.clear();
+    }
+}

@@ -1,0 +1,131 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.server.gateway.hub.Alarm;
+import dev.hawser.server.gateway.hub.GroupProgress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Decides when each of a lane's sessions gets to work on frames: on the beat, when a group has closed a time that it
+ * waits for, and in rotation for the bulky ones. A feed so costs only as much as there are sessions waiting for it.
+ */
+public final class Pacer {
+    /** The beat is spread over slots, so that a commit never waits behind the frames of all sessions. */
+    private static final long SLOT_MICROS = Micros.ofMillis(2);
+
+    private static final int MAX_SLOTS = 32;
+
+    private final Loop loop;
+    private final long beatMicros;
+    private final List<Slot> slots = new ArrayList<>();
+    private final Map<Integer, GroupWaits> waitsByGroup = new HashMap<>();
+    private final Deque<Runnable> bulkSteps = new ArrayDeque<>();
+
+    public Pacer(Loop loop, long beatMicros) {
+        this.loop = loop;
+        this.beatMicros = beatMicros;
+        long count = Math.max(1, Math.min(MAX_SLOTS, beatMicros / SLOT_MICROS));
+        for (int slot = 0; slot < count; slot++) {
+            slots.add(new Slot(beatMicros * slot / count));
+        }
+    }
+
+    long beatMicros() {
+        return beatMicros;
+    }
+
+    /** Runs the task once in every beat, until the result is cancelled. */
+    Timer onBeat(Runnable task) {
+        Slot slot = Collections.min(slots, Comparator.comparingInt(Slot::size));
+        slot.add(task);
+        return () -> slot.tasks.remove(task);
+    }
+
+    Timer whenClosed(GroupProgress group, long time, Runnable task) {
+        return waitsByGroup
+                .computeIfAbsent(group.group(), unused -> new GroupWaits(group))
+                .add(time, task);
+    }
+
+    /** Runs one step of a bulky frame. Each takes a task of its own, so a herd holds up other work for one step only. */
+    void inBulkRotation(Runnable step) {
+        bulkSteps.add(step);
+        if (bulkSteps.size() == 1) {
+            loop.execute(this::runBulkStep);
+        }
+    }
+
+    private void runBulkStep() {
+        bulkSteps.element().run();
+        bulkSteps.remove();
+        if (!bulkSteps.isEmpty()) {
+            loop.execute(this::runBulkStep);
+        }
+    }
+
+    private final class Slot {
+        final List<Runnable> tasks = new CopyOnWriteArrayList<>();
+        private final long offsetMicros;
+        private boolean scheduled;
+
+        Slot(long offsetMicros) {
+            this.offsetMicros = offsetMicros;
+        }
+
+        int size() {
+            return tasks.size();
+        }
+
+        void add(Runnable task) {
+            tasks.add(task);
+            if (!scheduled) {
+                schedule();
+            }
+        }
+
+        private void schedule() {
+            scheduled = true;
+            loop.schedule(beatMicros - Math.floorMod(loop.nowMicros() - offsetMicros, beatMicros), this::fire);
+        }
+
+        private void fire() {
+            scheduled = false;
+            if (!tasks.isEmpty()) {
+                schedule();
+                tasks.forEach(Runnable::run);
+            }
+        }
+    }
+
+    private final class GroupWaits {
+        private final GroupProgress group;
+        private final TimeQueue queue = new TimeQueue();
+        private final Alarm alarm;
+
+        GroupWaits(GroupProgress group) {
+            this.group = group;
+            this.alarm = group.newAlarm(loop, this::ring);
+        }
+
+        Timer add(long time, Runnable task) {
+            Timer waiter = queue.add(time, task);
+            alarm.setFor(queue.earliest());
+            return waiter;
+        }
+
+        private void ring() {
+            queue.runThrough(group.closed());
+            alarm.setFor(queue.earliest());
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Routes;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Some shares that are held for a session, and their groups. */
+final class ShareSet {
+    private final Map<Integer, OpenShare> byId = new LinkedHashMap<>();
+    private OpenShare @Nullable [] shares;
+    private GroupProgress @Nullable [] groups;
+
+    /** Takes over the hold on the share. */
+    void add(OpenShare share) {
+        release(byId.put(share.id(), share));
+    }
+
+    void remove(int id) {
+        release(byId.remove(id));
+    }
+
+    void clear() {
+        for (OpenShare share : shares()) {
+            remove(share.id());
+        }
+    }
+
+    /** Changes the rights, and keeps the holds. */
+    void allowWriting(Predicate<String> writable) {
+        byId.replaceAll((id, share) -> new OpenShare(
+                share.entry(), share.tap(), writable.test(share.entry().name())));
+        shares = null;
+    }
+
+    private void release(@Nullable OpenShare gone) {
+        shares = null;
+        groups = null;
+        if (gone != null) {
+            gone.tap().release();
+        }
+    }
+
+    @Nullable
+    OpenShare get(int id) {
+        return byId.get(id);
+    }
+
+    int size() {
+        return byId.size();
+    }
+
+    OpenShare[] shares() {
+        if (shares == null) {
+            shares = byId.values().toArray(OpenShare[]::new);
+        }
+        return shares;
+    }
+
+    GroupProgress[] groups() {
+        if (groups == null) {
+            groups = byId.values().stream()
+                    .map(share -> share.tap().progress())
+                    .distinct()
+                    .toArray(GroupProgress[]::new);
+        }
+        return groups;
+    }
+
+    /** Returns the lowest closed time among the groups, or the highest of all times if there are none. */
+    long closed() {
+        long closed = Long.MAX_VALUE;
+        for (GroupProgress group : groups()) {
+            closed = Math.min(closed, group.closed());
+        }
+        return closed;
+    }
+
+    /** Returns the group with the lowest closed time. There must be one. */
+    GroupProgress hindmost() {
+        GroupProgress hindmost = groups()[0];
+        for (GroupProgress group : groups()) {
+            if (group.closed() < hindmost.closed()) {
+                hindmost = group;
+            }
+        }
+        return hindmost;
+    }
+
+    /** Returns a round such that the view holds every commit to these shares confirmed before the round began. */
+    long roundPassedBy(long view) {
+        long round = Long.MAX_VALUE;
+        for (GroupProgress group : groups()) {
+            round = Math.min(round, group.roundPassedBy(view));
+        }
+        return round;
+    }
+
+    /** Returns the view that has passed a round after the given one, or {@link GroupProgress#UNKNOWN}. */
+    long latestAfter(long round) {
+        long time = 0;
+        for (GroupProgress group : groups()) {
+            time = Math.max(time, group.latestAfter(round));
+        }
+        return time;
+    }
+
+    void want(Routes routes, long time) {
+        for (GroupProgress group : groups()) {
+            routes.want(group, time);
+        }
+    }
+
+    @Nullable
+    GroupProgress unreachableGroup() {
+        return Arrays.stream(groups()).filter(Routes::isUnreachable).findFirst().orElse(null);
+    }
+}

@@ -1,0 +1,124 @@
+package dev.hawser.server.gateway.hub;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToGroup.AskCopy;
+import dev.hawser.server.peers.ToHub.CopyChunk;
+import dev.hawser.server.shares.ShareObjects;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Pulls copies of shares from one group's leader, a few at a time, so that a herd of opens cannot crowd out commits. */
+final class Copier {
+    private static final int AT_ONCE = 2;
+    private static final int REPEAT_TICKS = 3;
+    private static final int FIRST_PATIENCE_TICKS = 20;
+    private static final int MAX_PATIENCE_TICKS = 80;
+
+    private final Loop loop;
+    private final Consumer<ToGroup> leader;
+    private final Consumer<HeldShare> onLoaded;
+    private final Deque<HeldShare> waiting = new ArrayDeque<>();
+    private final List<Pull> pulls = new ArrayList<>();
+
+    Copier(Loop loop, Consumer<ToGroup> leader, Consumer<HeldShare> onLoaded) {
+        this.loop = loop;
+        this.leader = leader;
+        this.onLoaded = onLoaded;
+    }
+
+    void pull(HeldShare share) {
+        waiting.add(share);
+        startMore();
+    }
+
+    void take(CopyChunk chunk) {
+        for (Pull pull : pulls) {
+            if (pull.copy == chunk.copy() && pull.nextChunk == chunk.chunk()) {
+                pull.take(chunk);
+                return;
+            }
+        }
+    }
+
+    void leaderChanged() {
+        pulls.forEach(Pull::restart);
+    }
+
+    void tick() {
+        pulls.forEach(Pull::tick);
+        waiting.removeIf(HeldShare::isDiscarded);
+        startMore();
+    }
+
+    private void startMore() {
+        pulls.removeIf(pull -> pull.share.isDiscarded());
+        while (pulls.size() < AT_ONCE && !waiting.isEmpty()) {
+            HeldShare share = waiting.remove();
+            if (!share.isDiscarded()) {
+                var pull = new Pull(share);
+                pulls.add(pull);
+                pull.restart();
+            }
+        }
+    }
+
+    private final class Pull {
+        final HeldShare share;
+        long copy;
+        int nextChunk;
+        private ShareObjects objects = new ShareObjects();
+        private long index;
+        private int waitedTicks;
+        private int patienceTicks = FIRST_PATIENCE_TICKS;
+
+        Pull(HeldShare share) {
+            this.share = share;
+        }
+
+        void restart() {
+            copy = loop.random().nextLong();
+            objects = new ShareObjects();
+            nextChunk = 0;
+            waitedTicks = 0;
+            ask();
+        }
+
+        void take(CopyChunk chunk) {
+            if (nextChunk == 0 ? chunk.index() < share.firstIndex() : chunk.index() != index) {
+                restart();
+                return;
+            }
+            index = chunk.index();
+            nextChunk++;
+            waitedTicks = 0;
+            objects.load(chunk.data().reader());
+            if (!chunk.last()) {
+                ask();
+                return;
+            }
+            pulls.remove(this);
+            share.loaded(objects, index);
+            onLoaded.accept(share);
+            startMore();
+        }
+
+        void tick() {
+            waitedTicks++;
+            if (waitedTicks >= patienceTicks) {
+                // A slow network may need longer for a chunk than it was given.
+                patienceTicks = Math.min(2 * patienceTicks, MAX_PATIENCE_TICKS);
+                restart();
+            } else if (waitedTicks == REPEAT_TICKS || waitedTicks == 3 * REPEAT_TICKS) {
+                ask();
+            }
+        }
+
+        private void ask() {
+            leader.accept(new AskCopy(copy, share.tap().share(), share.firstIndex(), nextChunk));
+        }
+    }
+}

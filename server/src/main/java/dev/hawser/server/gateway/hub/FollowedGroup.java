@@ -1,0 +1,190 @@
+package dev.hawser.server.gateway.hub;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub.CopyChunk;
+import dev.hawser.server.peers.ToHub.Feed;
+import dev.hawser.server.peers.ToHub.FeedStart;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The shares that the hub holds of one group, and the sorting of the group's feed into them. */
+final class FollowedGroup {
+    /** Each share is looked after once in so many ticks, and not all at the same one. */
+    private static final int SWEEP_TICKS = 10;
+
+    private final GatewaySettings settings;
+    private final GroupProgress progress;
+    private final Folder folder;
+    private final FeedCursor cursor;
+    private final Copier copier;
+    private final TailPolicy policy;
+    private final Map<Integer, HeldShare> shares = new LinkedHashMap<>();
+
+    /** Entries above the closed time. The group parks whatever holds that back for two seconds, which bounds them. */
+    private final PriorityQueue<FedEntry> unclosed = new PriorityQueue<>();
+
+    private final List<HeldShare> touched = new ArrayList<>();
+    private final List<HeldShare> settling = new ArrayList<>();
+    private long closed;
+    private long ticks;
+
+    FollowedGroup(
+            GatewaySettings settings, Loop loop, GroupProgress progress, Folder folder, Consumer<ToGroup> leader) {
+        this.settings = settings;
+        this.progress = progress;
+        this.folder = folder;
+        this.cursor = new FeedCursor(leader);
+        this.copier = new Copier(loop, leader, this::onLoaded);
+        this.policy = new TailPolicy(settings);
+    }
+
+    GroupProgress progress() {
+        return progress;
+    }
+
+    boolean isInUse() {
+        return !shares.isEmpty();
+    }
+
+    Collection<HeldShare> shares() {
+        return shares.values();
+    }
+
+    void hold(ShareTap tap) {
+        if (!isInUse()) {
+            cursor.rewind();
+        }
+        load(tap);
+    }
+
+    private void load(ShareTap tap) {
+        var share = new HeldShare(tap, cursor.index());
+        HeldShare replaced = shares.put(tap.share(), share);
+        if (replaced != null) {
+            replaced.discard();
+        }
+        if (cursor.isStarted()) {
+            copier.pull(share);
+        }
+    }
+
+    void take(FeedStart start) {
+        if (isInUse() && cursor.startsAt(start.index())) {
+            unclosed.clear();
+            List.copyOf(shares.values()).forEach(share -> load(share.tap()));
+            close(start.closed());
+        }
+    }
+
+    void take(Feed feed) {
+        if (!cursor.continuesWith(feed)) {
+            return;
+        }
+        byte[] array = feed.entries().array();
+        for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
+            HeldShare share = shares.get(in.readInt());
+            int start = in.position();
+            LogEntry entry = LogEntry.read(in);
+            invariant(entry.time() > closed, "an entry at %s is fed after the close of %s", entry.time(), closed);
+            if (share != null) {
+                unclosed.add(new FedEntry(share, feed.index(), entry, new Slice(array, start, in.position() - start)));
+            }
+        }
+        close(feed.closed());
+    }
+
+    void take(CopyChunk chunk) {
+        copier.take(chunk);
+    }
+
+    private void close(long time) {
+        closed = Math.max(closed, time);
+        while (!unclosed.isEmpty() && unclosed.element().time() <= closed) {
+            FedEntry fed = unclosed.remove();
+            HeldShare share = fed.share();
+            share.add(fed);
+            if (!share.touched) {
+                share.touched = true;
+                touched.add(share);
+            }
+        }
+        for (HeldShare share : touched) {
+            share.touched = false;
+            share.publish(closed);
+        }
+        touched.clear();
+        if (!settling.isEmpty()) {
+            settling.removeIf(share -> share.isDiscarded() || share.publish(closed));
+        }
+        progress.close(closed);
+    }
+
+    private void onLoaded(HeldShare share) {
+        if (!share.publish(closed)) {
+            settling.add(share);
+        }
+    }
+
+    void leaderChanged() {
+        if (isInUse()) {
+            cursor.leaderChanged();
+            copier.leaderChanged();
+        }
+    }
+
+    /**
+     * Does the periodic work.
+     *
+     * @param forget takes a tap out of lanes' reach unless one has just taken hold of it, and tells whether it did
+     */
+    void tick(Predicate<ShareTap> forget) {
+        ticks++;
+        policy.tick(closed);
+        if (!isInUse()) {
+            return;
+        }
+        cursor.tick();
+        copier.tick();
+        List<HeldShare> due = shares.values().stream()
+                .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || isOverfull(share))
+                .toList();
+        due.forEach(share -> sweep(share, forget));
+        if (!isInUse()) {
+            cursor.stop();
+            unclosed.clear();
+            settling.clear();
+            copier.tick();
+        }
+    }
+
+    private void sweep(HeldShare share, Predicate<ShareTap> forget) {
+        share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
+        long idleMicros = Hub.TICK_MICROS * SWEEP_TICKS * share.idleSweeps;
+        if (idleMicros > settings.idleShareMicros() && forget.test(share.tap())) {
+            shares.remove(share.tap().share());
+            share.discard();
+        } else if (share.isLive()) {
+            folder.fold(share, policy.foldThrough(share.tail()), closed - settings.deleteRetentionMicros());
+        } else if (isOverfull(share)) {
+            // The copy is so late that a newer one is cheaper than the entries that it would need.
+            load(share.tap());
+        }
+    }
+
+    private static boolean isOverfull(HeldShare share) {
+        return share.entryBytes() > TailPolicy.HARD_LIMIT_BYTES;
+    }
+}

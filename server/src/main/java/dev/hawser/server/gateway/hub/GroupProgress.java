@@ -1,0 +1,118 @@
+package dev.hawser.server.gateway.hub;
+
+import dev.hawser.kernel.runtime.Loop;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** How far this gateway has got with one group. The hub writes it, and any thread may read it. */
+public final class GroupProgress {
+    /** Stands for a time that is not known yet. No view ever passes it. */
+    public static final long UNKNOWN = Long.MAX_VALUE;
+
+    private static final int ANSWERS_KEPT = 64;
+
+    private final int group;
+    private final List<Alarm> alarms = new CopyOnWriteArrayList<>();
+    private final AtomicLong wanted = new AtomicLong();
+    private final AtomicInteger silentTicks = new AtomicInteger();
+    final AtomicBoolean roundRequested = new AtomicBoolean();
+    private volatile long closed;
+
+    /** The newest first. A view trails the newest answer, so the older ones are what it can have passed. */
+    private volatile RoundAnswer[] answers = new RoundAnswer[0];
+
+    private record RoundAnswer(long round, long time) {}
+
+    GroupProgress(int group) {
+        this.group = group;
+    }
+
+    public int group() {
+        return group;
+    }
+
+    public long closed() {
+        return closed;
+    }
+
+    /** Returns the highest round whose answer the view has passed, or 0. */
+    public long roundPassedBy(long view) {
+        for (RoundAnswer answer : answers) {
+            if (answer.time <= view) {
+                return answer.round;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the answer to the first round after the given one, or {@link #UNKNOWN}. */
+    public long latestAfter(long round) {
+        long time = UNKNOWN;
+        for (RoundAnswer answer : answers) {
+            if (answer.round <= round) {
+                break;
+            }
+            time = answer.time;
+        }
+        return time;
+    }
+
+    /**
+     * Tells for how long the group has answered nothing. This counts the hub's ticks and not the clock, so that a
+     * gateway that was itself paused does not blame the group.
+     */
+    public long silenceMicros() {
+        return silentTicks.get() * Hub.TICK_MICROS;
+    }
+
+    /** Notes an answer from the group's leader, which shows that the way is open in both directions. */
+    public void heard() {
+        if (silentTicks.get() != 0) {
+            silentTicks.set(0);
+        }
+    }
+
+    /**
+     * Decides who asks the group to close a time, so that one question serves all who wait.
+     *
+     * @param asked the time that the caller would ask for, no lower than the one needed
+     * @return whether the caller must ask
+     */
+    public boolean claimWant(long needed, long asked) {
+        long before = wanted.get();
+        return before < needed && (wanted.compareAndSet(before, asked) || claimWant(needed, asked));
+    }
+
+    /** Makes an alarm that runs the task on the loop. It lasts as long as the gateway, so a lane makes only one. */
+    public Alarm newAlarm(Loop loop, Runnable task) {
+        var alarm = new Alarm(this, loop, task);
+        alarms.add(alarm);
+        return alarm;
+    }
+
+    void close(long time) {
+        if (time > closed) {
+            closed = time;
+            for (Alarm alarm : alarms) {
+                alarm.ringIfDue();
+            }
+        }
+    }
+
+    void answered(long round, long time) {
+        RoundAnswer[] before = answers;
+        if (before.length == 0 || round > before[0].round) {
+            var after = new RoundAnswer[Math.min(before.length + 1, ANSWERS_KEPT)];
+            after[0] = new RoundAnswer(round, time);
+            System.arraycopy(before, 0, after, 1, after.length - 1);
+            answers = after;
+        }
+    }
+
+    void tick() {
+        silentTicks.incrementAndGet();
+    }
+}

@@ -1,0 +1,142 @@
+package dev.hawser.server.gateway.hub;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.server.shares.ShareCopy;
+import dev.hawser.server.shares.ShareObjects;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to keep a share current: from the moment that the hub starts to collect its entries, until the share is
+ * dropped or the feed breaks.
+ *
+ * <p>It is <em>loading</em> until the copy has come, and keeps the closed entries aside meanwhile. The copy may hold
+ * commits above the closed time and lack others below those, so the share is then <em>settling</em>: entries at or below
+ * the copy's last write go straight into the base. Once the closed time has passed that write, the base is the share as
+ * of that time, and the share is <em>live</em>.
+ */
+final class HeldShare {
+    private final ShareTap tap;
+    private final long firstIndex;
+    private final Tail tail = new Tail();
+    private final List<FedEntry> early = new ArrayList<>();
+    private long earlyBytes;
+    private @Nullable ShareObjects objects;
+    private long copyIndex;
+    private long baseTime;
+    private @Nullable ShareCopy base;
+    private boolean discarded;
+
+    /** Whether it has entries that are not published yet. */
+    boolean touched;
+
+    /** Whether it waits for the folder, or is being folded. */
+    boolean folding;
+
+    int idleSweeps;
+
+    /** Starts collecting the entries that come after the index. */
+    HeldShare(ShareTap tap, long firstIndex) {
+        this.tap = tap;
+        this.firstIndex = firstIndex;
+    }
+
+    ShareTap tap() {
+        return tap;
+    }
+
+    /** Returns the lowest index that the copy may have. */
+    long firstIndex() {
+        return firstIndex;
+    }
+
+    /** Takes an entry that the closed time has passed. They come in the order of the share's log. */
+    void add(FedEntry fed) {
+        if (objects == null) {
+            early.add(fed);
+            earlyBytes += fed.encoded().length();
+        } else if (fed.index() > copyIndex) {
+            addAfterCopy(objects, fed);
+        }
+    }
+
+    private void addAfterCopy(ShareObjects target, FedEntry fed) {
+        if (fed.time() > baseTime) {
+            tail.append(fed.time(), fed.encoded());
+        } else {
+            invariant(base == null, "an entry at %s comes after the close of %s", fed.time(), baseTime);
+            fed.entry().forEachChange(change -> target.apply(change, fed.time()));
+        }
+    }
+
+    void loaded(ShareObjects copy, long index) {
+        objects = copy;
+        copyIndex = index;
+        baseTime = copy.lastWrite();
+        early.forEach(this::add);
+        early.clear();
+        earlyBytes = 0;
+    }
+
+    /** Shows lanes all that has been added, unless the share is not live yet. Tells whether it is. */
+    boolean publish(long closed) {
+        if (base == null && objects != null && closed >= baseTime) {
+            base = objects.freeze();
+        }
+        if (base != null) {
+            publishWith(base);
+        }
+        return base != null;
+    }
+
+    private void publishWith(ShareCopy frozen) {
+        if (!discarded) {
+            Entries entries = tail.entries();
+            tap.publish(new ShareWindow(frozen, baseTime, entries, entries.isEmpty() ? baseTime : entries.lastTime()));
+        }
+    }
+
+    /** Returns the base's objects, for the folder. Lanes see nothing of its work until {@link #folded}. */
+    ShareObjects objects() {
+        return Objects.requireNonNull(objects);
+    }
+
+    /** Takes the first entries off the tail, now that they are in the base. */
+    void folded(Entries entries) {
+        if (!entries.isEmpty()) {
+            baseTime = entries.lastTime();
+            tail.dropFirst(entries.count());
+        }
+        base = objects().freeze();
+        publishWith(base);
+    }
+
+    Entries tail() {
+        return tail.entries();
+    }
+
+    boolean isLive() {
+        return base != null && !discarded;
+    }
+
+    boolean remembersDeletes() {
+        return base != null && base.deleteTimes().size() > 0;
+    }
+
+    /** Returns the size of the entries that are not in the base. */
+    long entryBytes() {
+        return earlyBytes + tail.byteCount();
+    }
+
+    void discard() {
+        discarded = true;
+        tap.publish(null);
+    }
+
+    boolean isDiscarded() {
+        return discarded;
+    }
+}

@@ -1,0 +1,211 @@
+package dev.hawser.server.gateway.hub;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Roster;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToGroup.AskLatest;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.ToHub.CopyChunk;
+import dev.hawser.server.peers.ToHub.Feed;
+import dev.hawser.server.peers.ToHub.FeedStart;
+import dev.hawser.server.peers.ToHub.Latest;
+import dev.hawser.server.peers.ToHub.Reached;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * The part of a gateway that follows groups. Any thread may call its methods, except where one says otherwise.
+ *
+ * <p>It asks the leaders for their latest time in numbered <em>rounds</em>. A lane that notes {@link #round} when
+ * something arrives knows that every higher round began afterwards. The answers also show which groups can be reached.
+ */
+public final class Hub {
+    static final long TICK_MICROS = Micros.ofMillis(100);
+
+    /** A process must notice within two seconds that it is behind a gateway that is cut off. */
+    private static final long CUT_OFF_MICROS = Micros.ofMillis(1_500);
+
+    /** Each question costs a group a batch, so those that no session uses are asked less often. */
+    private static final int UNUSED_GROUP_TICKS = 3;
+
+    private final GatewaySettings settings;
+    private final Loop loop;
+    private final Courier courier;
+    private final ClusterClock clock;
+    private final Leaders leaders;
+    private final Roster roster;
+    private final Folder folder;
+    private final Map<Integer, GroupProgress> progressByGroup = new ConcurrentHashMap<>();
+    private final Map<Integer, ShareTap> taps = new ConcurrentHashMap<>();
+    private final Map<Integer, FollowedGroup> groups = new TreeMap<>();
+    private final AtomicLong round = new AtomicLong();
+    private long firstRound;
+    private long ticks;
+    private volatile long loggedTime;
+    private volatile boolean inTouch;
+
+    /** What the hub holds. */
+    public record Holdings(int shares, long tailBytes, List<GroupProgress> groupsInUse) {}
+
+    public Hub(GatewaySettings settings, Loop loop, Mesh mesh, ClusterClock clock, Leaders leaders, Roster roster) {
+        this.settings = settings;
+        this.loop = loop;
+        this.courier = new Courier(mesh, loop, clock);
+        this.clock = clock;
+        this.leaders = leaders;
+        this.roster = roster;
+        this.folder = new Folder(loop);
+    }
+
+    /** Starts work. It must be called on the hub's loop. */
+    public void start() {
+        // An answer meant for this server's last run must not pass for one to a new round.
+        firstRound = loop.random().nextLong(1, 1L << 62);
+        round.set(firstRound);
+        courier.open(Mailbox.Kind.HUB, 0, ToHub::read, (from, message) -> take(message));
+        leaders.onChange(loop, this::leaderChanged);
+        loop.every(TICK_MICROS, this::tick);
+        tick();
+    }
+
+    /** Has the hub keep a copy of the share, until the tap is released. */
+    public ShareTap hold(ShareEntry share) {
+        GroupProgress progress = progress(share.group());
+        return taps.compute(share.id(), (id, known) -> {
+            ShareTap tap = known != null ? known : new ShareTap(id, progress);
+            tap.hold();
+            if (known == null) {
+                loop.execute(() -> group(share.group()).hold(tap));
+            }
+            return tap;
+        });
+    }
+
+    public GroupProgress progress(int group) {
+        GroupProgress known = progressByGroup.get(group);
+        return known != null ? known : progressByGroup.computeIfAbsent(group, GroupProgress::new);
+    }
+
+    /** Returns the number of the last round that has begun. */
+    public long round() {
+        return round.get();
+    }
+
+    /** Begins a round for the group without waiting for the next tick. */
+    public void askLatestSoon(GroupProgress group) {
+        if (group.roundRequested.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                group.roundRequested.set(false);
+                askLatest(group(group.group()));
+            });
+        }
+    }
+
+    /** Returns a time that some group has logged lately. */
+    public long loggedTime() {
+        return loggedTime;
+    }
+
+    /** Tells whether any group has answered lately. If one has, this server's cluster clock has been set too. */
+    public boolean isInTouch() {
+        return inTouch;
+    }
+
+    /** Sums up what is held. It must be called on the hub's loop. */
+    public Holdings holdings() {
+        List<FollowedGroup> inUse =
+                groups.values().stream().filter(FollowedGroup::isInUse).toList();
+        long tailBytes = inUse.stream()
+                .flatMap(group -> group.shares().stream())
+                .mapToLong(HeldShare::entryBytes)
+                .sum();
+        return new Holdings(
+                taps.size(),
+                tailBytes,
+                inUse.stream().map(FollowedGroup::progress).toList());
+    }
+
+    private void take(ToHub message) {
+        if (message instanceof Feed feed) {
+            clock.witness(feed.closed());
+            group(feed.group()).take(feed);
+        } else if (message instanceof FeedStart start) {
+            group(start.group()).take(start);
+        } else if (message instanceof CopyChunk chunk) {
+            group(chunk.group()).take(chunk);
+        } else if (message instanceof Latest latest && hasBegun(latest.round())) {
+            clock.witness(latest.time());
+            progress(latest.group()).answered(latest.round(), latest.time());
+            loggedTime = Math.max(loggedTime, latest.time());
+            heardFrom(latest.group());
+        } else if (message instanceof Reached reached && hasBegun(reached.round())) {
+            heardFrom(reached.group());
+        }
+    }
+
+    private boolean hasBegun(long number) {
+        return number > firstRound && number <= round.get();
+    }
+
+    private void heardFrom(int group) {
+        progress(group).heard();
+        inTouch = loggedTime != 0;
+    }
+
+    private void leaderChanged(int number) {
+        if (number != 0) {
+            FollowedGroup group = group(number);
+            group.leaderChanged();
+            askLatest(group);
+        }
+    }
+
+    private void tick() {
+        for (int number = 1; number <= roster.groupCount(); number++) {
+            group(number);
+        }
+        boolean anyAnswers = false;
+        for (FollowedGroup group : groups.values()) {
+            group.progress().tick();
+            anyAnswers |= group.progress().silenceMicros() < CUT_OFF_MICROS;
+            group.tick(this::forgetIfUnheld);
+            if (group.isInUse() || !inTouch || ticks % UNUSED_GROUP_TICKS == 0) {
+                askLatest(group);
+            }
+        }
+        ticks++;
+        if (!anyAnswers) {
+            inTouch = false;
+        }
+    }
+
+    private void askLatest(FollowedGroup group) {
+        leaders.send(courier, group.progress().group(), new AskLatest(round.incrementAndGet()));
+    }
+
+    private boolean forgetIfUnheld(ShareTap tap) {
+        return taps.computeIfPresent(tap.share(), (id, known) -> known.isHeld() ? known : null) == null;
+    }
+
+    private FollowedGroup group(int number) {
+        FollowedGroup group = groups.get(number);
+        if (group == null) {
+            Consumer<ToGroup> leader = message -> leaders.send(courier, number, message);
+            group = new FollowedGroup(settings, loop, progress(number), folder, leader);
+            groups.put(number, group);
+        }
+        return group;
+    }
+}

@@ -1,0 +1,11 @@
+package dev.hawser.server.gateway.hub;
+
+import dev.hawser.server.shares.ShareCopy;
+
+/**
+ * A share's base and tail at one moment. It never changes, and any thread may read it.
+ *
+ * @param baseTime the base is the share as of this time, and the tail has the entries after it
+ * @param lastTime the time of the newest entry, or else the base's
+ */
+public record ShareWindow(ShareCopy base, long baseTime, Entries tail, long lastTime) {}

@@ -1,0 +1,49 @@
+package dev.hawser.server.gateway.hub;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.gateway.GatewaySettings;
+
+/** Decides how much of the tails of one group's shares is old enough to fold. */
+final class TailPolicy {
+    /** Beyond this a tail is cut however young it is. It leaves room for the largest commits. */
+    static final int HARD_LIMIT_BYTES = 3 * Attempt.MAX_BYTES;
+
+    /**
+     * No view may lie below a base, so a base must stay behind the closed times of the other groups, and those stand
+     * still for up to two seconds before they park an attempt.
+     */
+    private static final long YOUNG_MICROS = Micros.ofSeconds(3);
+
+    private final int tailBytes;
+    private final int tailTicks;
+    private final int youngTicks;
+
+    /** The closed time at each of the last ticks. Cluster time itself can jump, so it does not measure age. */
+    private final long[] closedAtTick;
+
+    private int newest;
+
+    TailPolicy(GatewaySettings settings) {
+        tailBytes = settings.tailBytes();
+        tailTicks = (int) (settings.tailMicros() / Hub.TICK_MICROS);
+        youngTicks = Math.min(tailTicks, (int) (YOUNG_MICROS / Hub.TICK_MICROS));
+        closedAtTick = new long[tailTicks + 1];
+    }
+
+    void tick(long closed) {
+        newest = (newest + 1) % closedAtTick.length;
+        closedAtTick[newest] = closed;
+    }
+
+    /** Returns the time up to which the tail should be folded. */
+    long foldThrough(Entries tail) {
+        long forAge = closedAgo(tailTicks);
+        long forSize = Math.min(tail.timeToKeep(tailBytes), closedAgo(youngTicks));
+        return Math.max(Math.max(forAge, forSize), tail.timeToKeep(HARD_LIMIT_BYTES));
+    }
+
+    private long closedAgo(int ticks) {
+        return closedAtTick[Math.floorMod(newest - ticks, closedAtTick.length)];
+    }
+}

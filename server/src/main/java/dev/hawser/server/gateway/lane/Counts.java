@@ -1,0 +1,21 @@
+package dev.hawser.server.gateway.lane;
+
+import dev.hawser.server.gateway.GatewayReport;
+
+/** What one lane has done since it started. */
+public final class Counts {
+    public long committed;
+    public long denied;
+    public long refused;
+    public long turnsGranted;
+    public long frames;
+    public long netChanges;
+    public long freshCopies;
+    public long bytesSent;
+    public long sessionsDropped;
+
+    public GatewayReport.Totals totals() {
+        return new GatewayReport.Totals(
+                committed, denied, refused, turnsGranted, frames, netChanges, freshCopies, bytesSent, sessionsDropped);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.hawser.server.gateway.lane;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToGroup;
+
+/** A lane's way to the groups' leaders, and what is known of whether they can be reached. */
+public final class Routes {
+    /** An ordinary failover is over by then, so until then requests wait rather than fail. */
+    private static final long UNREACHABLE_MICROS = Micros.ofSeconds(2);
+
+    private static final long UNANNOUNCED_MICROS = 4 * Leaders.ANNOUNCE_PERIOD_MICROS;
+    private static final long UNANSWERED_MICROS = Micros.ofSeconds(1);
+
+    /** Clocks differ by far less, and a time beyond this could only come from a broken or hostile process. */
+    private static final long CLOCK_SLACK_MICROS = Micros.ofSeconds(3_600);
+
+    private final int lane;
+    private final Loop loop;
+    private final Courier courier;
+    private final ClusterClock clock;
+    private final Leaders leaders;
+    private final Hub hub;
+
+    public Routes(int lane, Loop loop, Courier courier, ClusterClock clock, Leaders leaders, Hub hub) {
+        this.lane = lane;
+        this.loop = loop;
+        this.courier = courier;
+        this.clock = clock;
+        this.leaders = leaders;
+        this.hub = hub;
+    }
+
+    /** Returns the number of the mailbox that answers go to. */
+    public int lane() {
+        return lane;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public ClusterClock clock() {
+        return clock;
+    }
+
+    public Hub hub() {
+        return hub;
+    }
+
+    public void send(int group, Message message) {
+        leaders.send(courier, group, message);
+    }
+
+    /** Has a quiet group close the time. A time that this server's clock has not reached is simply waited for. */
+    public void want(GroupProgress group, long time) {
+        if (group.closed() >= time) {
+            return;
+        }
+        // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
+        long now = clock.now();
+        if (time <= now && group.claimWant(time, now)) {
+            send(group.group(), new ToGroup.Want(now));
+        }
+    }
+
+    /** Tells whether a message to the group would probably go unanswered just now. */
+    public boolean seemsLeaderless(int group) {
+        Leaders.Leader leader = leaders.of(group);
+        return leader == null
+                || loop.nowMicros() - leader.heardAtMicros() > UNANNOUNCED_MICROS
+                || hub.progress(group).silenceMicros() > UNANSWERED_MICROS;
+    }
+
+    public boolean isUnreachable(int group) {
+        return isUnreachable(hub.progress(group));
+    }
+
+    public static boolean isUnreachable(GroupProgress group) {
+        return group.silenceMicros() > UNREACHABLE_MICROS;
+    }
+
+    /** Tells whether a time that a process gives cannot have come from this cluster. */
+    public boolean isImpossible(long time) {
+        return time > clock.now() + CLOCK_SLACK_MICROS;
+    }
+
+    public static Problem unavailable(int group) {
+        return new Problem(Problem.Code.UNAVAILABLE, "group " + group + " has no leader that the gateway can reach");
+    }
+}

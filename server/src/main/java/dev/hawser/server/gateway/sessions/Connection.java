@@ -1,0 +1,201 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToGateway.Hello;
+import dev.hawser.kernel.wire.ToProcess.Goodbye;
+import dev.hawser.kernel.wire.ToProcess.Welcome;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.lane.Outlet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One link from a process: it checks the hello, then hands requests to a session, and ends when either side fails. */
+final class Connection implements Link.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final long HELLO_PATIENCE_MICROS = Micros.ofSeconds(5);
+
+    private final long number;
+    private final Services services;
+    private final Outlet outlet;
+    private final Consumer<Connection> onClosed;
+    private boolean greeted;
+    private boolean entered;
+    private @Nullable Session session;
+    private boolean closed;
+
+    /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
+    private long silenceMicros;
+
+    Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
+        this.number = number;
+        this.services = services;
+        this.onClosed = onClosed;
+        this.outlet = new Outlet(services.routes().loop(), link, services.counts(), this::beforeFlush);
+    }
+
+    long number() {
+        return number;
+    }
+
+    @Nullable
+    Session session() {
+        return session;
+    }
+
+    @Override
+    public void onMessage(byte[] bytes) {
+        silenceMicros = 0;
+        try {
+            for (var in = new ByteReader(bytes); in.hasMore() && !closed; ) {
+                int start = in.position();
+                ToGateway message = ToGateway.read(in);
+                take(message, in.position() - start - 1);
+            }
+        } catch (MalformedException malformed) {
+            dismiss(new Problem(Code.MALFORMED, String.valueOf(malformed.getMessage())));
+        }
+    }
+
+    private void take(ToGateway message, int bytes) {
+        if (session != null) {
+            session.take(message, bytes);
+        } else if (!greeted && message instanceof Hello hello) {
+            greeted = true;
+            greet(hello);
+        } else {
+            throw new MalformedException("nothing but one hello may come before the welcome");
+        }
+    }
+
+    private void greet(Hello hello) {
+        Problem problem = problemWith(hello);
+        entered = problem == null && services.reception().tryEnter();
+        if (!entered) {
+            dismiss(problem != null ? problem : Reception.FULL);
+            return;
+        }
+        services.authenticate(hello.token(), whileOpen(identity -> findShares(hello, identity)));
+    }
+
+    private @Nullable Problem problemWith(Hello hello) {
+        if (hello.version() != ToGateway.VERSION) {
+            return new Problem(
+                    Code.WRONG_VERSION,
+                    "the client speaks version " + hello.version() + " and the gateway " + ToGateway.VERSION);
+        }
+        long cluster = services.catalog().cluster();
+        if (hello.cluster() != 0 && cluster != 0 && hello.cluster() != cluster) {
+            return new Problem(
+                    Code.WRONG_CLUSTER, "this is not the cluster that the client's copies came from; connect afresh");
+        }
+        Problem closedBecause = services.reception().whyClosed();
+        if (closedBecause != null) {
+            return closedBecause;
+        }
+        if (services.routes().isImpossible(hello.view()) || hello.shares().size() > Requests.MAX_SHARES) {
+            return new Problem(Code.INVALID, "the view lies far in the future, or has too many shares");
+        }
+        return null;
+    }
+
+    private void findShares(Hello hello, Identity identity) {
+        if (hello.shares().isEmpty()) {
+            welcome(hello, identity, List.of());
+        } else {
+            Answer<List<ShareEntry>> found = whileOpen(shares -> welcome(hello, identity, shares));
+            services.catalog().findByIds(hello.shares(), services.routes().loop(), found);
+        }
+    }
+
+    private void welcome(Hello hello, Identity identity, List<ShareEntry> shares) {
+        Problem problem = Rights.lacking(identity, Right.READ, Rights.names(shares));
+        if (problem != null) {
+            dismiss(problem);
+            return;
+        }
+        Catalog catalog = services.catalog();
+        silenceMicros = 0;
+        outlet.send(new Welcome(
+                catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), catalog.gateways()));
+        session = new Session(services, outlet, identity, hello.view(), shares, this::dismiss);
+    }
+
+    private <T> Answer<T> whileOpen(Consumer<T> nextStep) {
+        return Answer.of(
+                value -> {
+                    if (!closed) {
+                        nextStep.accept(value);
+                    }
+                },
+                this::dismiss);
+    }
+
+    private void beforeFlush() {
+        if (session != null) {
+            session.frames().beforeFlush();
+        }
+    }
+
+    @Override
+    public void onDrained() {
+        silenceMicros = 0;
+        outlet.drained();
+        if (session != null) {
+            session.frames().stir();
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        LOG.debug("Session {} has lost its link: {}", number, reason);
+        close();
+    }
+
+    void tick(long tickMicros) {
+        silenceMicros += tickMicros;
+        if (silenceMicros
+                > (session == null ? HELLO_PATIENCE_MICROS : services.settings().silenceMicros())) {
+            services.counts().sessionsDropped++;
+            dismiss(new Problem(Code.TRY_ELSEWHERE, "the session has been silent for too long"));
+        } else if (session != null) {
+            session.checkExpiry();
+        }
+    }
+
+    /** Tells the process why its session ends, and ends it. */
+    void dismiss(Problem problem) {
+        if (!closed) {
+            LOG.debug("Session {} is ended: {}", number, problem);
+            outlet.send(new Goodbye(problem));
+            close();
+        }
+    }
+
+    private void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        if (entered) {
+            services.reception().leave();
+        }
+        if (session != null) {
+            session.close();
+        }
+        outlet.close();
+        onClosed.accept(this);
+    }
+}

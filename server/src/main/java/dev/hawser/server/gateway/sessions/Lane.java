@@ -1,0 +1,168 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.commits.Commits;
+import dev.hawser.server.gateway.commits.Resolver;
+import dev.hawser.server.gateway.frames.Pacer;
+import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.turns.Turns;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToLane;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
+public final class Lane {
+    private static final long TICK_MICROS = Micros.ofMillis(50);
+    private static final long DRAIN_PATIENCE_MICROS = Micros.ofSeconds(2);
+    private static final int MAX_REQUESTS = 32_768;
+    private static final int MAX_REQUESTS_PER_SESSION = 16_384;
+    private static final long MAX_REQUEST_BYTES = 256 << 20;
+
+    private final Loop loop;
+    private final Courier courier;
+    private final Leaders leaders;
+    private final Services services;
+    private final Map<Long, Connection> connections = new LinkedHashMap<>();
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private final AtomicLong sessionNumbers;
+    private long drainingMicros;
+
+    /** What all the lanes of a gateway have in common. Any thread may use each of these. */
+    public record Shared(
+            GatewaySettings settings,
+            Mesh mesh,
+            ClusterClock clock,
+            Leaders leaders,
+            Catalog catalog,
+            Authenticator authenticator,
+            Hub hub,
+            Reception reception,
+            AtomicLong sessionNumbers) {}
+
+    /** Makes a lane. This alone may be done on any thread. */
+    public Lane(int number, Loop loop, Shared shared) {
+        this.loop = loop;
+        this.leaders = shared.leaders;
+        this.sessionNumbers = shared.sessionNumbers;
+        this.courier = new Courier(shared.mesh, loop, shared.clock);
+        var routes = new Routes(number, loop, courier, shared.clock, leaders, shared.hub);
+        var counts = new Counts();
+        var turns = new Turns(routes, counts);
+        this.services = new Services(
+                shared.settings,
+                shared.reception,
+                shared.catalog,
+                shared.authenticator,
+                routes,
+                new Pacer(loop, shared.settings.beatMicros()),
+                new Commits(shared.settings, routes, turns, counts),
+                turns,
+                new Resolver(routes, shared.catalog),
+                new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, MAX_REQUEST_BYTES),
+                counts);
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public void start() {
+        courier.open(Mailbox.Kind.LANE, services.routes().lane(), ToLane::read, (from, message) -> take(message));
+        leaders.onChange(loop, group -> {
+            services.turns().leaderChanged(group);
+            services.commits().leaderChanged(group);
+            services.resolver().leaderChanged(group);
+        });
+        loop.every(TICK_MICROS, this::tick);
+    }
+
+    public Link.Listener accept(Link link) {
+        var connection = new Connection(
+                sessionNumbers.incrementAndGet(), services, link, closed -> connections.remove(closed.number()));
+        connections.put(connection.number(), connection);
+        return connection;
+    }
+
+    /** Returns what completes once the gateway is draining and this lane has no session left. */
+    public CompletableFuture<Void> drained() {
+        return drained;
+    }
+
+    /** Reports on this lane alone, and leaves out what only the hub knows. */
+    public GatewayReport report() {
+        List<GatewayReport.Subscriber> subscribers = new ArrayList<>();
+        for (Connection connection : connections.values()) {
+            Session session = connection.session();
+            if (session != null) {
+                subscribers.add(session.describe(connection.number()));
+            }
+        }
+        return new GatewayReport(
+                subscribers.size(),
+                0,
+                0,
+                services.commits().inFlightCount(),
+                services.turns().count(),
+                services.counts().totals(),
+                GatewayReport.slowestOf(subscribers),
+                List.of());
+    }
+
+    private void take(ToLane message) {
+        if (message instanceof ToLane.Voted voted) {
+            services.routes().hub().progress(voted.group()).heard();
+            services.commits().take(voted);
+        } else if (message instanceof ToLane.TurnReady ready) {
+            services.turns().take(ready);
+        } else if (message instanceof ToLane.Fenced fenced) {
+            services.resolver().take(fenced);
+        }
+    }
+
+    private void tick() {
+        services.commits().tick();
+        services.turns().tick();
+        services.resolver().tick();
+        boolean inTouch = services.routes().hub().isInTouch();
+        for (Connection connection : List.copyOf(connections.values())) {
+            connection.tick(TICK_MICROS);
+            if (!inTouch && connection.session() != null) {
+                connection.dismiss(Reception.CUT_OFF);
+            }
+        }
+        if (services.reception().isDraining()) {
+            drain();
+        }
+    }
+
+    private void drain() {
+        drainingMicros += TICK_MICROS;
+        for (Connection connection : List.copyOf(connections.values())) {
+            Session session = connection.session();
+            if (session == null || !session.hasCommitsInFlight() || drainingMicros > DRAIN_PATIENCE_MICROS) {
+                connection.dismiss(Reception.DRAINING);
+            }
+        }
+        if (connections.isEmpty()) {
+            drained.complete(null);
+        }
+    }
+}

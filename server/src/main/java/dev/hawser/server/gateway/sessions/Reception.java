@@ -1,0 +1,52 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.gateway.hub.Hub;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Decides for the whole gateway whether sessions are welcome. Any thread may use it. */
+public final class Reception {
+    static final Problem DRAINING = new Problem(Code.TRY_ELSEWHERE, "the gateway is shutting down");
+    static final Problem CUT_OFF = new Problem(Code.TRY_ELSEWHERE, "the gateway can reach no group's leader");
+    static final Problem FULL = new Problem(Code.TRY_ELSEWHERE, "the gateway has as many sessions as it may");
+
+    private final int maxSessions;
+    private final Hub hub;
+    private final Catalog catalog;
+    private final AtomicInteger sessions = new AtomicInteger();
+    private volatile boolean draining;
+
+    public Reception(int maxSessions, Hub hub, Catalog catalog) {
+        this.maxSessions = maxSessions;
+        this.hub = hub;
+        this.catalog = catalog;
+    }
+
+    /** Returns why no session is welcome just now, or null. */
+    public @Nullable Problem whyClosed() {
+        if (draining) {
+            return DRAINING;
+        }
+        return catalog.cluster() == 0 || !hub.isInTouch() ? CUT_OFF : null;
+    }
+
+    public void startDraining() {
+        draining = true;
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    /** Takes a place for a session, if there is one. */
+    boolean tryEnter() {
+        return sessions.getAndUpdate(count -> Math.min(count + 1, maxSessions)) < maxSessions;
+    }
+
+    void leave() {
+        sessions.decrementAndGet();
+    }
+}

@@ -1,0 +1,160 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToGateway.Admin;
+import dev.hawser.kernel.wire.ToGateway.ListShares;
+import dev.hawser.kernel.wire.ToGateway.Open;
+import dev.hawser.kernel.wire.ToGateway.Resolve;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.frames.FrameStream;
+import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.gateway.lane.Caller;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A session's numbered requests, each of which needs the directory and gets one reply or a failure. */
+final class Requests {
+    /** As many shares as a hello can name, so that any session can be resumed. */
+    static final int MAX_SHARES = 4_096;
+
+    /** A request whose reply can be large counts as this large, which limits how many are under way. */
+    private static final int LARGE_REPLY_BYTES = 1 << 20;
+
+    private final Services services;
+    private final Caller caller;
+    private final FrameStream frames;
+    private final Budget.Account account;
+    private final Loop loop;
+
+    Requests(Services services, Caller caller, FrameStream frames) {
+        this.services = services;
+        this.caller = caller;
+        this.frames = frames;
+        this.account = services.requests().newAccount();
+        this.loop = services.routes().loop();
+    }
+
+    void take(ToGateway message, int bytes) {
+        if (message instanceof Open open) {
+            open(open, bytes);
+        } else if (message instanceof Resolve resolve) {
+            resolve(resolve, bytes);
+        } else if (message instanceof ListShares list) {
+            list(list, bytes + LARGE_REPLY_BYTES);
+        } else if (message instanceof Admin admin) {
+            admin(admin, bytes + LARGE_REPLY_BYTES);
+        } else {
+            throw new MalformedException("a session has only one hello");
+        }
+    }
+
+    private void open(Open open, int bytes) {
+        List<String> names = open.names();
+        if (names.isEmpty() || names.size() > MAX_SHARES) {
+            fail(open.request(), new Problem(Code.INVALID, "an open names from 1 to " + MAX_SHARES + " shares"));
+            return;
+        }
+        if (admit(open.request(), bytes, Rights.lacking(caller.identity(), Right.READ, names))) {
+            Answer<List<ShareEntry>> found = answer(open.request(), bytes, shares -> join(open.request(), shares));
+            List<String> uncreatable = names.stream()
+                    .filter(name -> open.create() && !caller.identity().may(Right.WRITE, name))
+                    .toList();
+            if (uncreatable.isEmpty()) {
+                services.catalog().find(names, open.create(), loop, found);
+            } else {
+                // Those that the identity may not create must exist already, and then never cease to.
+                services.catalog()
+                        .find(
+                                uncreatable,
+                                false,
+                                loop,
+                                found.after(existing -> services.catalog().find(names, true, loop, found)));
+            }
+        }
+    }
+
+    private void join(int request, List<ShareEntry> shares) {
+        // The token may have been renewed while the directory was asked.
+        Problem problem = Rights.lacking(caller.identity(), Right.READ, Rights.names(shares));
+        if (problem != null) {
+            fail(request, problem);
+        } else if (frames.heldCount() + shares.size() > MAX_SHARES) {
+            fail(request, new Problem(Code.INVALID, "a session may have at most " + MAX_SHARES + " shares open"));
+        } else {
+            frames.join(request, services.hold(shares, caller.identity()));
+        }
+    }
+
+    private void resolve(Resolve resolve, int bytes) {
+        ByteReader.require(!services.routes().isImpossible(resolve.id().birth()), "an id is born far in the future");
+        Identity identity = caller.identity();
+        Problem forbidden = resolve.id().owner() == identity.owner() || identity.isAdmin()
+                ? null
+                : new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
+        if (admit(resolve.request(), bytes, forbidden)) {
+            services.resolver().resolve(resolve.id(), answer(resolve.request(), bytes, outcome -> {
+                caller.send(new ToProcess.Resolved(resolve.request(), outcome.resolution(), outcome.time()));
+                caller.hurry(outcome.time());
+            }));
+        }
+    }
+
+    private void list(ListShares list, int bytes) {
+        if (admit(list.request(), bytes, null)) {
+            services.catalog().list(list.prefix(), loop, answer(list.request(), bytes, shares -> {
+                List<String> readable = Rights.names(shares).stream()
+                        .filter(name -> caller.identity().may(Right.READ, name))
+                        .toList();
+                caller.send(new ToProcess.ShareNames(list.request(), readable));
+            }));
+        }
+    }
+
+    private void admin(Admin admin, int bytes) {
+        Problem forbidden = caller.identity().isAdmin()
+                ? null
+                : new Problem(Code.FORBIDDEN, "an operator's command takes the admin right on every share");
+        if (admit(admin.request(), bytes, forbidden)) {
+            Answer<String> answer = answer(
+                    admin.request(), bytes, result -> caller.send(new ToProcess.AdminReply(admin.request(), result)));
+            services.catalog().admin(admin.command(), admin.arguments(), loop, answer);
+        }
+    }
+
+    /** Takes room for the request, or fails it. One that is admitted must get its {@link #answer}. */
+    private boolean admit(int request, int bytes, @Nullable Problem problem) {
+        if (problem == null && account.tryTake(bytes)) {
+            return true;
+        }
+        fail(request, problem != null ? problem : new Problem(Code.OVERLOADED, "too many requests are under way"));
+        return false;
+    }
+
+    private <T> Answer<T> answer(int request, int bytes, Consumer<T> reply) {
+        return Answer.of(
+                value -> {
+                    account.giveBack(bytes);
+                    if (!caller.isClosed()) {
+                        reply.accept(value);
+                    }
+                },
+                problem -> {
+                    account.giveBack(bytes);
+                    fail(request, problem);
+                });
+    }
+
+    private void fail(int request, Problem problem) {
+        caller.send(new ToProcess.Failed(request, problem));
+    }
+}

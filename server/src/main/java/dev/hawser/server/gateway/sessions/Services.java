@@ -1,0 +1,57 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.commits.Commits;
+import dev.hawser.server.gateway.commits.Resolver;
+import dev.hawser.server.gateway.frames.Pacer;
+import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.turns.Turns;
+import java.util.List;
+
+/** What a lane's sessions work with. */
+record Services(
+        GatewaySettings settings,
+        Reception reception,
+        Catalog catalog,
+        Authenticator authenticator,
+        Routes routes,
+        Pacer pacer,
+        Commits commits,
+        Turns turns,
+        Resolver resolver,
+        Budget requests,
+        Counts counts) {
+
+    /** Checks a token, and answers on the lane's loop. */
+    void authenticate(String token, Answer<Identity> answer) {
+        Answer<Identity> onLoop = answer.on(routes.loop());
+        authenticator.authenticate(token, new Authenticator.Answer() {
+            @Override
+            public void accept(Identity identity) {
+                onLoop.accept(identity);
+            }
+
+            @Override
+            public void reject(Problem problem) {
+                onLoop.fail(problem);
+            }
+        });
+    }
+
+    /** Has the hub keep the shares for a session of the identity. */
+    List<OpenShare> hold(List<ShareEntry> shares, Identity identity) {
+        return shares.stream()
+                .map(share -> new OpenShare(share, routes.hub().hold(share), identity.may(Right.WRITE, share.name())))
+                .toList();
+    }
+}

@@ -1,0 +1,164 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.commits.Committer;
+import dev.hawser.server.gateway.frames.FrameStream;
+import dev.hawser.server.gateway.lane.Caller;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.turns.TurnTaker;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A process that has been welcomed. It hands each of its messages to the part of the lane that deals with it. */
+final class Session implements Caller {
+    private final Services services;
+    private final Outlet outlet;
+    private final Consumer<Problem> dismiss;
+    private final FrameStream frames;
+    private final Committer committer;
+    private final TurnTaker turnTaker;
+    private final Requests requests;
+    private Identity identity;
+    private long identifiedAtMicros;
+    private boolean renewing;
+    private @Nullable String nextToken;
+    private boolean closed;
+
+    Session(
+            Services services,
+            Outlet outlet,
+            Identity identity,
+            long view,
+            List<ShareEntry> shares,
+            Consumer<Problem> dismiss) {
+        this.services = services;
+        this.outlet = outlet;
+        this.identity = identity;
+        this.dismiss = dismiss;
+        this.identifiedAtMicros = services.routes().loop().nowMicros();
+        this.frames = new FrameStream(
+                services.routes(), services.pacer(), outlet, services.counts(), view, services.hold(shares, identity));
+        this.committer = services.commits().newCommitter(this);
+        this.turnTaker = services.turns().newTaker(this);
+        this.requests = new Requests(services, this, frames);
+    }
+
+    /** Takes a message that came in so many bytes. */
+    void take(ToGateway message, int bytes) {
+        if (message instanceof ToGateway.Submit submit) {
+            // A process that is about to be sent elsewhere submits the attempt again there, and a refusal would fail
+            // it.
+            if (!services.reception().isDraining()) {
+                services.commits().submit(committer, submit.attempt(), bytes);
+            }
+        } else if (message instanceof ToGateway.AskTurn ask) {
+            services.turns().ask(turnTaker, ask, bytes);
+        } else if (message instanceof ToGateway.EndTurn end) {
+            services.turns().end(this, end.id());
+        } else if (message instanceof ToGateway.Probe probe) {
+            frames.probed(probe.number());
+            send(new ToProcess.Pulse(probe.number(), services.routes().hub().loggedTime(), frames.unavailableShares()));
+        } else if (message instanceof ToGateway.Close close) {
+            frames.closeShare(close.share());
+        } else if (message instanceof ToGateway.Renew renew) {
+            nextToken = renew.token();
+            renewNext();
+        } else {
+            requests.take(message, bytes);
+        }
+    }
+
+    /** Tokens are checked one at a time, and only the newest waits. */
+    private void renewNext() {
+        String token = nextToken;
+        if (token != null && !renewing && !closed) {
+            nextToken = null;
+            renewing = true;
+            services.authenticate(token, Answer.of(this::renewed, dismiss));
+        }
+    }
+
+    private void renewed(Identity renewed) {
+        List<String> held =
+                frames.heldShares().stream().map(share -> share.entry().name()).toList();
+        Problem problem = renewed.owner() == identity.owner()
+                ? Rights.lacking(renewed, Right.READ, held)
+                : new Problem(Code.UNAUTHENTICATED, "the new token is of another identity");
+        if (problem != null) {
+            dismiss.accept(problem);
+            return;
+        }
+        identity = renewed;
+        identifiedAtMicros = services.routes().loop().nowMicros();
+        frames.allowWriting(share -> renewed.may(Right.WRITE, share));
+        renewing = false;
+        renewNext();
+    }
+
+    void checkExpiry() {
+        if (identity.validForMicros() != Identity.FOREVER
+                && services.routes().loop().nowMicros() - identifiedAtMicros >= identity.validForMicros()) {
+            dismiss.accept(new Problem(Code.UNAUTHENTICATED, "the token has expired"));
+        }
+    }
+
+    FrameStream frames() {
+        return frames;
+    }
+
+    boolean hasCommitsInFlight() {
+        return !committer.account().isEmpty();
+    }
+
+    GatewayReport.Subscriber describe(long number) {
+        return new GatewayReport.Subscriber(
+                number, identity.name(), frames.heldCount(), frames.lagMicros(), outlet.isCongested());
+    }
+
+    void close() {
+        closed = true;
+        frames.close();
+        services.turns().endAll(turnTaker);
+    }
+
+    @Override
+    public Identity identity() {
+        return identity;
+    }
+
+    @Override
+    public @Nullable OpenShare share(int id) {
+        return frames.share(id);
+    }
+
+    @Override
+    public void send(ToProcess message) {
+        outlet.send(message);
+    }
+
+    @Override
+    public void hurry(long time) {
+        frames.hurry(time);
+    }
+
+    @Override
+    public Timer afterFrame(long time, Runnable task) {
+        return frames.afterFrame(time, task);
+    }
+
+    @Override
+    public boolean isClosed() {
+        return closed;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.hawser.server.gateway.turns;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.ToGateway.AskTurn;
+import dev.hawser.kernel.wire.ToProcess.TurnGranted;
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Encoded;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.ToGroup;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** One request for a turn: it is queued, then ready in every group, then granted, and at last it ends. */
+final class Turn {
+    private static final long REPEAT_MICROS = Micros.ofMillis(300);
+
+    /** Others wait while a ready turn waits for its frame, which a stuck view or a slow link can hold up for good. */
+    private static final long FRAME_PATIENCE_MICROS = Micros.ofSeconds(1);
+
+    private static final Timer NO_TIMER = () -> {};
+
+    final TurnTaker taker;
+    final TxId id;
+    final int request;
+    private final Routes routes;
+    private final Counts counts;
+    private final Terms terms;
+    private final Consumer<Turn> onEnd;
+    private final Map<Integer, Encoded> requests = new TreeMap<>();
+    private final Set<Integer> notReady = new TreeSet<>();
+    private long readyTime;
+    private long askedAtMicros;
+    private long readyAtMicros;
+    private boolean granted;
+    private Timer frameWait = NO_TIMER;
+    private Timer lease = NO_TIMER;
+
+    /**
+     * What the gateway allows the turn.
+     *
+     * @param bytes what it has taken of its session's budget
+     * @param asReader whether it claims keys of a share that its identity may only read
+     */
+    record Terms(long rank, long leaseMicros, int bytes, boolean asReader) {}
+
+    Turn(Routes routes, Counts counts, TurnTaker taker, AskTurn ask, Terms terms, Consumer<Turn> onEnd) {
+        this.routes = routes;
+        this.counts = counts;
+        this.taker = taker;
+        this.id = ask.id();
+        this.request = ask.request();
+        this.terms = terms;
+        this.onEnd = onEnd;
+    }
+
+    void queue(String label, Map<Integer, List<Claim>> claimsByGroup) {
+        claimsByGroup.forEach((group, claims) -> {
+            var message = new ToGroup.QueueForTurn(routes.lane(), id, request, terms.rank, label, claims);
+            requests.put(group, Encoded.of(message, terms.bytes / claimsByGroup.size() + 16));
+        });
+        notReady.addAll(requests.keySet());
+        if (terms.asReader) {
+            taker.readerTurnBegan();
+        }
+        askAll();
+    }
+
+    void ready(int group, long time) {
+        if (!notReady.remove(group)) {
+            return;
+        }
+        readyTime = Math.max(readyTime, time);
+        if (notReady.isEmpty()) {
+            readyAtMicros = routes.loop().nowMicros();
+            frameWait = taker.caller.afterFrame(readyTime, this::grant);
+        }
+    }
+
+    private void grant() {
+        announce();
+        lease = routes.loop().schedule(terms.leaseMicros, this::leave);
+    }
+
+    private void announce() {
+        granted = true;
+        counts.turnsGranted++;
+        taker.caller.send(new TurnGranted(id, request, terms.rank));
+    }
+
+    void leaderChanged(int group) {
+        Encoded message = requests.get(group);
+        if (message != null) {
+            if (!notReady.isEmpty()) {
+                notReady.add(group);
+            }
+            routes.send(group, message);
+        }
+    }
+
+    void tick(long nowMicros) {
+        if (!granted && isHopeless(nowMicros)) {
+            // The process must hear something. It goes ahead without a turn, and its attempt gets the real verdict.
+            announce();
+            leave();
+        } else if (nowMicros - askedAtMicros >= REPEAT_MICROS) {
+            askAll();
+        }
+    }
+
+    private boolean isHopeless(long nowMicros) {
+        return notReady.isEmpty()
+                ? nowMicros - readyAtMicros >= FRAME_PATIENCE_MICROS
+                : notReady.stream().anyMatch(routes::isUnreachable);
+    }
+
+    private void askAll() {
+        askedAtMicros = routes.loop().nowMicros();
+        requests.forEach(routes::send);
+    }
+
+    /** Ends the turn everywhere. */
+    void leave() {
+        spend(Collections.emptySet()).run();
+    }
+
+    /**
+     * Ends the turn, but leaves it to an attempt to do so in some groups: a younger one could slip in ahead of it.
+     *
+     * @return what ends it in those groups too
+     */
+    Runnable spend(Set<Integer> validating) {
+        frameWait.cancel();
+        lease.cancel();
+        taker.account.giveBack(terms.bytes);
+        if (terms.asReader) {
+            long nowMicros = routes.loop().nowMicros();
+            taker.readerTurnEnded(notReady.isEmpty() ? nowMicros - readyAtMicros : 0, nowMicros);
+        }
+        onEnd.accept(this);
+        var leave = new ToGroup.LeaveTurn(id, request);
+        List<Integer> later = new ArrayList<>();
+        for (int group : requests.keySet()) {
+            if (validating.contains(group)) {
+                later.add(group);
+            } else {
+                routes.send(group, leave);
+            }
+        }
+        return () -> later.forEach(group -> routes.send(group, leave));
+    }
+}

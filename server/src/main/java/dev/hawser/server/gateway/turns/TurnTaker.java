@@ -1,0 +1,37 @@
+package dev.hawser.server.gateway.turns;
+
+import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.gateway.lane.Caller;
+
+/** A session that asks for turns, with its part of the lane's room for them. */
+public final class TurnTaker {
+    /** How much longer than its last turn a reader's pause is. */
+    private static final int REST_FACTOR = 4;
+
+    final Caller caller;
+    final Budget.Account account;
+    private boolean readerTurnTaken;
+    private long restsUntilMicros = Long.MIN_VALUE;
+
+    TurnTaker(Caller caller, Budget.Account account) {
+        this.caller = caller;
+        this.account = account;
+    }
+
+    /**
+     * Tells whether it may queue on shares that it can only read. It gets one such turn at a time, with a pause after
+     * each, so that the right to read is never a way to keep writers out.
+     */
+    boolean mayTakeReaderTurn(long nowMicros) {
+        return !readerTurnTaken && nowMicros >= restsUntilMicros;
+    }
+
+    void readerTurnBegan() {
+        readerTurnTaken = true;
+    }
+
+    void readerTurnEnded(long heldMicros, long nowMicros) {
+        readerTurnTaken = false;
+        restsUntilMicros = nowMicros + REST_FACTOR * heldMicros;
+    }
+}

@@ -1,0 +1,128 @@
+package dev.hawser.server.gateway.turns;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway.AskTurn;
+import dev.hawser.kernel.wire.ToProcess.TurnGranted;
+import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.gateway.lane.Caller;
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Ranks;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.ToLane.TurnReady;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The turns of one lane. Turns are only advice, so one that cannot be queued for is granted at once and holds nothing:
+ * the process then tries its luck, and hears what is wrong when its attempt is refused.
+ */
+public final class Turns {
+    private static final int MAX_TURNS = 16_384;
+    private static final int MAX_TURNS_PER_SESSION = 4_096;
+    private static final long MAX_BYTES = 32 << 20;
+    private static final int MAX_LABEL_CHARS = 200;
+    private static final long MAX_LEASE_MICROS = Micros.ofSeconds(10);
+    private static final long MAX_READER_LEASE_MICROS = Micros.ofMillis(500);
+
+    private final Routes routes;
+    private final Counts counts;
+    private final Budget budget = new Budget(MAX_TURNS, MAX_TURNS_PER_SESSION, MAX_BYTES);
+    private final Map<TxId, Turn> turns = new LinkedHashMap<>();
+
+    public Turns(Routes routes, Counts counts) {
+        this.routes = routes;
+        this.counts = counts;
+    }
+
+    public TurnTaker newTaker(Caller caller) {
+        return new TurnTaker(caller, budget.newAccount());
+    }
+
+    public int count() {
+        return turns.size();
+    }
+
+    /** Takes a request that came in so many bytes. */
+    public void ask(TurnTaker taker, AskTurn ask, int bytes) {
+        long now = routes.clock().now();
+        long rank = Ranks.admit(ask.rank(), now);
+        if (ask.id().owner() != taker.caller.identity().owner() || !queue(taker, ask, bytes, rank)) {
+            taker.caller.send(new TurnGranted(ask.id(), ask.request(), rank));
+        }
+    }
+
+    private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank) {
+        Turn earlier = turns.get(ask.id());
+        if (earlier != null) {
+            earlier.leave();
+        }
+        Map<Integer, List<Claim>> claimsByGroup = new TreeMap<>();
+        boolean asReader = false;
+        for (Claim claim : ask.claims()) {
+            OpenShare share = taker.caller.share(claim.share());
+            if (share == null || (!share.writable() && claim.mode() != Claim.Mode.READ)) {
+                return false;
+            }
+            asReader |= !share.writable();
+            claimsByGroup
+                    .computeIfAbsent(share.group(), unused -> new ArrayList<>())
+                    .add(claim);
+        }
+        if (claimsByGroup.isEmpty()
+                || (asReader && !taker.mayTakeReaderTurn(routes.loop().nowMicros()))
+                || !taker.account.tryTake(bytes)) {
+            return false;
+        }
+        long leaseMicros = Math.min(ask.leaseMicros(), asReader ? MAX_READER_LEASE_MICROS : MAX_LEASE_MICROS);
+        var terms = new Turn.Terms(rank, leaseMicros, bytes, asReader);
+        var turn = new Turn(routes, counts, taker, ask, terms, ended -> turns.remove(ended.id));
+        turns.put(ask.id(), turn);
+        turn.queue(ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS)), claimsByGroup);
+        return true;
+    }
+
+    /** Ends the id's turn, if the session has one. */
+    public void end(Caller caller, TxId id) {
+        spend(caller, id, Collections.emptySet()).run();
+    }
+
+    /**
+     * Ends the id's turn, if the session has one, because its attempt is on its way to some groups.
+     *
+     * @return what must be run at the verdict, in case a repeat of the request was overtaken by the attempt
+     */
+    public Runnable spend(Caller caller, TxId id, Set<Integer> groups) {
+        Turn turn = turns.isEmpty() ? null : turns.get(id);
+        return turn != null && turn.taker.caller.equals(caller) ? turn.spend(groups) : () -> {};
+    }
+
+    public void endAll(TurnTaker taker) {
+        if (!taker.account.isEmpty()) {
+            turns.values().stream().filter(turn -> turn.taker == taker).toList().forEach(Turn::leave);
+        }
+    }
+
+    public void take(TurnReady ready) {
+        Turn turn = turns.get(ready.id());
+        if (turn != null && turn.request == ready.request()) {
+            turn.ready(ready.group(), ready.time());
+        }
+    }
+
+    public void leaderChanged(int group) {
+        turns.values().forEach(turn -> turn.leaderChanged(group));
+    }
+
+    public void tick() {
+        long nowMicros = routes.loop().nowMicros();
+        List.copyOf(turns.values()).forEach(turn -> turn.tick(nowMicros));
+    }
+}
