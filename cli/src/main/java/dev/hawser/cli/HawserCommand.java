@@ -1,6 +1,8 @@
 package dev.hawser.cli;
 
 import dev.hawser.HawserException;
+import dev.hawser.bench.BenchCommand;
+import dev.hawser.bench.DemoCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
@@ -28,6 +30,8 @@ import picocli.CommandLine.ScopeType;
             GetCommand.class,
             WatchCommand.class,
             ResolveCommand.class,
+            BenchCommand.class,
+            DemoCommand.class,
         })
 public final class HawserCommand {
     private HawserCommand() {}

@@ -38,6 +38,8 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster start(ClusterPlan plan) {
         var cluster = create(Folders.createTemporary(), plan);
         cluster.temporary = true;
+        // Ctrl-C would end the servers by itself, but leave their data behind.
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "hawser-cluster-cleanup"));
         return cluster.startOrClose();
     }
 
@@ -90,7 +92,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills every server. */
     @Override
-    public void close() {
+    public synchronized void close() {
         servers.forEach(ServerProcess::kill);
         if (temporary) {
             Folders.delete(folder.path());

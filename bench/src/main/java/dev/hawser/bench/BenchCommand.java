@@ -1,0 +1,177 @@
+package dev.hawser.bench;
+
+import dev.hawser.Hawser;
+import dev.hawser.bench.check.Violations;
+import dev.hawser.bench.measure.Json;
+import dev.hawser.bench.plan.Access;
+import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.run.Dataset;
+import dev.hawser.bench.run.Part;
+import dev.hawser.bench.run.PartResult;
+import dev.hawser.bench.run.PartSettings;
+import dev.hawser.launch.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs a reference workload, or one part of it. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        subcommands = MergeCommand.class,
+        description = {
+            "Runs a reference workload, checks it, and reports its speed.",
+            "Without --connect it starts a local cluster, and removes it afterwards. It exits with 1 on any violation."
+        })
+public final class BenchCommand implements Callable<Integer> {
+    private static final int HOT_WRITERS = 400;
+    private static final int MOVES_IN_FLIGHT = 1_024;
+    private static final double MIN_SCALE = 0.001;
+    private static final double MAX_SCALE = 10;
+
+    @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "One of: ${COMPLETION-CANDIDATES}.")
+    private Plan.@Nullable Kind kind;
+
+    @Option(names = "--scale", paramLabel = "F", description = "The size of peak or moves. 0.25 suits one big machine.")
+    private double scale = 1;
+
+    @Option(
+            names = "--writers",
+            paramLabel = "N",
+            description = "Writers of the hot objects (400), or for moves the transactions in flight (1024).")
+    private @Nullable Integer writers;
+
+    @Option(names = "--rate", paramLabel = "F", description = "Multiplies every rate of peak.")
+    private double rate = 1;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "TIME",
+            converter = SecondsConverter.class,
+            description = "Not measured, as in 10s or 1m.")
+    private int warmupSeconds = 10;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "TIME",
+            converter = SecondsConverter.class,
+            description = "Measured, as in 30s or 5m.")
+    private int durationSeconds = 30;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Each run has a new one, unless given.")
+    private long seed = ThreadLocalRandom.current().nextLong(1L << 48);
+
+    @Option(names = "--fault", paramLabel = "NAME", description = "Adds one event: ${COMPLETION-CANDIDATES}.")
+    private Plan.@Nullable Fault fault;
+
+    @Option(
+            names = "--jvms",
+            paramLabel = "N",
+            description = "JVMs for the simulated processes, or 0 to go by the cores.")
+    private int jvms;
+
+    @Option(names = "--driver-jvm", paramLabel = "OPTION", description = "An option for those JVMs. Repeatable.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    @Mixin
+    private final ReportOptions report = new ReportOptions();
+
+    @ArgGroup(validate = false, heading = "%nA local cluster:%n")
+    private LocalClusterOptions local = new LocalClusterOptions();
+
+    @ArgGroup(validate = false, heading = "%nA running cluster:%n")
+    private RemoteOptions remote = new RemoteOptions();
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+        Plan plan = plan();
+        PrintWriter out = commandLine().getOut();
+        var log = new ProgressLog(out, warmupSeconds);
+        var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
+        if (remote.addresses == null) {
+            log.onNews("Starting a local cluster");
+            try (LocalCluster cluster = local.start()) {
+                var part = new Part(plan, settings, Access.plain(cluster.addresses()), cluster.servers(), log);
+                return report.publish(List.of(part.run()), out);
+            }
+        }
+        if (remote.loadOnly) {
+            try (Hawser hawser = Dataset.connect(remote.access())) {
+                log.onNews(new Dataset(hawser, plan.workload()).loadIfMissing() ? "Loaded" : "Loaded already");
+                return 0;
+            }
+        }
+        PartResult result = new Part(plan, settings, remote.access(), List.of(), log).run();
+        return plan.parts() == 1 && remote.result == null ? report.publish(List.of(result), out) : save(result, log);
+    }
+
+    private int save(PartResult result, ProgressLog log) throws IOException {
+        Path file = Objects.requireNonNullElse(
+                remote.result, Path.of(result.plan().run() + "-" + result.part() + ".part.json"));
+        Files.writeString(file, Json.write(result));
+        Violations violations = result.measurements().violations;
+        violations.examples().forEach(example -> log.onNews("VIOLATION  " + example));
+        log.onNews("Wrote " + file + ". The verdict needs all parts: give their files to 'hawser bench merge'.");
+        return violations.count() == 0 ? 0 : 1;
+    }
+
+    private Plan plan() {
+        if (kind == null) {
+            throw new ParameterException(commandLine(), "Name a workload: " + Arrays.toString(Plan.Kind.values()));
+        }
+        int chosenWriters =
+                Objects.requireNonNullElse(writers, kind == Plan.Kind.MOVES ? MOVES_IN_FLIGHT : HOT_WRITERS);
+        String run = Objects.requireNonNullElse(
+                remote.run, Long.toHexString(ThreadLocalRandom.current().nextLong()));
+        boolean isLocal = remote.addresses == null;
+        require(scale >= MIN_SCALE && scale <= MAX_SCALE, "--scale must be from " + MIN_SCALE + " to " + MAX_SCALE);
+        require(
+                chosenWriters > 0 && rate > 0 && durationSeconds > 0,
+                "--writers, --rate and --duration must be above 0");
+        require(remote.hasValidPart(), "--part must be I/N, with I from 0 to N - 1");
+        require(run.matches("[\\w.-]{1,40}"), "--run takes up to 40 letters, digits, dots and hyphens");
+        require(remote.parts() == 1 || (!isLocal && remote.run != null), "--part needs --connect and --run");
+        require(!remote.loadOnly || !isLocal, "--load-only needs --connect");
+        require(
+                isLocal || (fault != Plan.Fault.FREEZE_SERVER && fault != Plan.Fault.KILL_SERVER),
+                "--fault " + fault + " needs a local cluster. With --connect, strike the server on its own machine");
+        require(kind == Plan.Kind.PEAK || fault != Plan.Fault.OVERLOAD, "--fault overload needs the open loop of peak");
+        var plan =
+                new Plan(run, kind, scale, chosenWriters, rate, warmupSeconds, durationSeconds, fault, remote.parts());
+        int processes = plan.workload().processes();
+        require(plan.parts() <= processes, "There are only " + processes + " processes to divide among the parts");
+        require(processes > 1 || fault != Plan.Fault.PAUSE_CONSOLES, "--fault pause-consoles needs several processes");
+        return plan;
+    }
+
+    private void require(boolean condition, String advice) {
+        if (!condition) {
+            throw new ParameterException(commandLine(), advice + ".");
+        }
+    }
+
+    private CommandLine commandLine() {
+        return Objects.requireNonNull(spec).commandLine();
+    }
+}

@@ -1,0 +1,51 @@
+package dev.hawser.bench;
+
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The shape of the cluster that a run starts for itself. */
+final class LocalClusterOptions {
+    @Option(names = "--servers", paramLabel = "N", description = "Store servers.")
+    private int servers = 3;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "Gateways apart from the stores.")
+    private int gateways;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Replicas of each group: 1, 3 or 5. Default: 3.")
+    private @Nullable Integer replicas;
+
+    @Option(names = "--groups", paramLabel = "N", description = "Groups. Default: two for each server.")
+    private @Nullable Integer groups;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every server. Repeatable.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(names = "--server-jvm", paramLabel = "OPTION", description = "An option for the servers' JVMs. Repeatable.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--keep",
+            paramLabel = "FOLDER",
+            description = "Put the servers' data and logs here, and keep them.")
+    private @Nullable Path folder;
+
+    LocalCluster start() {
+        ClusterPlan plan =
+                ClusterPlan.servers(servers).gateways(gateways).jvmOptions(jvmOptions.toArray(String[]::new));
+        if (replicas != null) {
+            plan.replicas(replicas);
+        }
+        if (groups != null) {
+            plan.groups(groups);
+        }
+        settings.forEach(plan::setting);
+        return folder == null ? LocalCluster.start(plan) : LocalCluster.start(folder, plan);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.hawser.bench;
+
+import dev.hawser.bench.plan.Access;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How to reach a cluster that is already running, and this machine's part in the run. */
+final class RemoteOptions {
+    @Option(names = "--connect", paramLabel = "ADDRESSES", description = "Its gateways, as host:port,host:port.")
+    @Nullable
+    String addresses;
+
+    @Option(names = "--part", paramLabel = "I/N", description = "Run part I of N, counting from 0. Needs --run.")
+    private String part = "0/1";
+
+    @Option(names = "--run", paramLabel = "NAME", description = "A new name for the run, the same on all parts.")
+    @Nullable
+    String run;
+
+    @Option(names = "--result", paramLabel = "FILE", description = "This part's result. Default: NAME-I.part.json.")
+    @Nullable
+    Path result;
+
+    @Option(names = "--load-only", description = "Load the data for later runs, and stop.")
+    boolean loadOnly;
+
+    @Option(names = "--tls", description = "Use TLS, and trust what the JVM trusts.")
+    private boolean tls;
+
+    @Option(names = "--trust", paramLabel = "PEM", description = "Use TLS, and trust this authority.")
+    private @Nullable String trustFile;
+
+    @Option(names = "--token-file", paramLabel = "FILE", description = "A token that may create and write bench/*.")
+    private @Nullable String tokenFile;
+
+    Access access() {
+        return new Access(Objects.requireNonNull(addresses), tls, trustFile, tokenFile);
+    }
+
+    boolean hasValidPart() {
+        return part.matches("\\d{1,6}/\\d{1,6}") && index() < parts();
+    }
+
+    int index() {
+        return Integer.parseInt(part.substring(0, part.indexOf('/')));
+    }
+
+    int parts() {
+        return Integer.parseInt(part.substring(part.indexOf('/') + 1));
+    }
+}

@@ -1,0 +1,127 @@
+package dev.hawser.bench.driver;
+
+import dev.hawser.bench.measure.Figure;
+import dev.hawser.bench.measure.Measurements;
+import dev.hawser.bench.measure.Sightings;
+import dev.hawser.bench.measure.ViewBoard;
+import dev.hawser.bench.plan.Access;
+import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.plan.Timetable;
+import dev.hawser.bench.plan.Waits;
+import dev.hawser.bench.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes this JVM's processes through the steps of a run. */
+final class Driver {
+    private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(2);
+    private static final long COLLECT_MILLIS = 50;
+
+    private final Assignment assignment;
+    private final Workload workload;
+    private final Measurements measurements = new Measurements();
+    private final ViewBoard board;
+    private final Inspector inspector;
+    private final List<Actor> actors = new ArrayList<>();
+    private final Pacer pacer;
+    private CompletableFuture<?> pacing = CompletableFuture.completedFuture(null);
+    private @Nullable Relay relay;
+    private @Nullable Sender sender;
+
+    Driver(Assignment assignment) {
+        this.assignment = assignment;
+        this.workload = assignment.plan().workload();
+        this.board = new ViewBoard(ViewBoard.fileOf(assignment.plan().run()), workload.processes());
+        this.inspector = new Inspector(workload, measurements);
+        this.pacer = new Pacer(assignment.plan().rate(), measurements);
+    }
+
+    Object take(Step step) {
+        Object answer = "done";
+        switch (step.kind()) {
+            case OPEN -> open();
+            case START -> start(Timetable.of(assignment.plan(), step.nanos()));
+            case REPORT_PROGRESS -> answer = Objects.requireNonNull(sender).progress();
+            case CHANGE_RATE -> pacer.changeRate(assignment.plan().rate() * step.factor());
+            case CUT_CONSOLES -> Objects.requireNonNull(relay).cutAll();
+            case CATCH_UP -> answer = catchUp(step.nanos());
+            case DRAIN -> {
+                pacing.join();
+                Objects.requireNonNull(sender).drain();
+            }
+            case FINISH -> answer = finish();
+        }
+        return answer;
+    }
+
+    private void open() {
+        Access direct = assignment.access();
+        Access forConsoles = direct;
+        if (assignment.plan().fault() == Plan.Fault.RECONNECT) {
+            relay = new Relay(direct.addresses());
+            forConsoles = direct.through(relay.addresses());
+        }
+        List<String> names = workload.shares();
+        for (int number : assignment.processes()) {
+            boolean console = workload.isConsole(number);
+            var actor =
+                    new Actor(number, (console ? forConsoles : direct).builder().connect(), names, measurements);
+            long startNanos = System.nanoTime();
+            actor.openAll(workload.sharesOf(number));
+            if (console) {
+                measurements.consoleOpen.recordNanos(System.nanoTime() - startNanos);
+            }
+            actor.watch(assignment.idle() ? null : board);
+            actors.add(actor);
+        }
+        measurements.note(Figure.DRIVER_JVMS, 1);
+        measurements.note(Figure.MOST_PROCESSES_PER_JVM, actors.size());
+    }
+
+    private void start(Timetable timetable) {
+        var sightings = new Sightings(board, workload);
+        sender = new Sender(timetable, workload.isOpenLoop(), measurements, sightings);
+        if (assignment.idle()) {
+            return;
+        }
+        ScheduledExecutorService background = Waits.thread("bench-background");
+        background.scheduleWithFixedDelay(
+                () -> sightings.collect(System.nanoTime()), 0, COLLECT_MILLIS, TimeUnit.MILLISECONDS);
+        for (Actor actor : actors) {
+            var random = new SplittableRandom(assignment.seed() + actor.number()).split();
+            actor.timeViews(timetable);
+            workload.instruct(new Instructions(actor, random, pacer, sender, background, timetable, measurements));
+        }
+        pacing = pacer.start(timetable);
+        inspector.sampleDuring(timetable, actors);
+    }
+
+    private double catchUp(long sinceNanos) {
+        List<Actor> behind = new ArrayList<>(actors);
+        BooleanSupplier allCurrent = () -> {
+            behind.removeIf(actor -> actor.isCurrentAsOf(sinceNanos));
+            return behind.isEmpty();
+        };
+        if (!Waits.until(allCurrent, CATCH_UP_LIMIT)) {
+            behind.forEach(actor -> measurements.violations.report("process " + actor.number() + " never caught up"));
+        }
+        return (System.nanoTime() - sinceNanos) / 1e6;
+    }
+
+    private Measurements finish() {
+        catchUp(System.nanoTime());
+        inspector.inspectFinalCopies(actors);
+        if (!assignment.idle()) {
+            actors.forEach(Actor::reportFigures);
+        }
+        return measurements;
+    }
+}

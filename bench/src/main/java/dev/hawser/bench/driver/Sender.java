@@ -1,0 +1,214 @@
+package dev.hawser.bench.driver;
+
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.bench.measure.Bucket;
+import dev.hawser.bench.measure.Figure;
+import dev.hawser.bench.measure.Gaps;
+import dev.hawser.bench.measure.Measurements;
+import dev.hawser.bench.measure.Sightings;
+import dev.hawser.bench.plan.Timetable;
+import dev.hawser.bench.plan.Waits;
+import dev.hawser.bench.workload.Job;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs jobs as transactions, times them, and follows each until it is known whether it was applied. */
+final class Sender {
+    private static final Duration DRAIN_LIMIT = Duration.ofMinutes(2);
+    private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
+
+    private final Timetable timetable;
+    private final boolean openLoop;
+    private final Measurements measurements;
+    private final Sightings sightings;
+    private final Gaps commitGaps;
+    private final AtomicLong unsettled = new AtomicLong();
+    private final AtomicLong longestWaitNanos = new AtomicLong();
+    private final LongAdder started = new LongAdder();
+    private final LongAdder confirmed = new LongAdder();
+    private final LongAdder unfinished = new LongAdder();
+
+    Sender(Timetable timetable, boolean openLoop, Measurements measurements, Sightings sightings) {
+        this.timetable = timetable;
+        this.openLoop = openLoop;
+        this.measurements = measurements;
+        this.sightings = sightings;
+        this.commitGaps = new Gaps(timetable);
+    }
+
+    /** Starts a job, and later tells whether it was applied. */
+    void send(Actor actor, Job job, long startNanos, Consumer<Boolean> whenSettled) {
+        started.increment();
+        actor.inFlight.incrementAndGet();
+        if (unsettled.getAndIncrement() == 0) {
+            commitGaps.excuseUntil(startNanos);
+        }
+        new Flight(actor, job, startNanos, whenSettled).start();
+    }
+
+    Progress progress() {
+        return new Progress(started.sum(), confirmed.sum(), unfinished.sum());
+    }
+
+    /** Waits for what is in flight, once no more is being sent. */
+    void drain() {
+        if (!Waits.until(() -> unsettled.get() == 0, DRAIN_LIMIT)) {
+            measurements.violations.report(unsettled.get() + " transactions never got a final outcome");
+        }
+        Waits.until(() -> sightings.collect(System.nanoTime()), DRAIN_LIMIT);
+        measurements.note(Figure.MAX_WAIT_MILLIS, longestWaitNanos.get() / 1e6);
+        measurements.note(Figure.COMMIT_STALL_MILLIS, commitGaps.longestMillis());
+    }
+
+    private final class Flight {
+        private final Actor actor;
+        private final Job job;
+        private final long startNanos;
+        private final Consumer<Boolean> whenSettled;
+        private volatile int attempts;
+        private volatile long lastAttemptNanos;
+        private volatile long durableNanos;
+
+        Flight(Actor actor, Job job, long startNanos, Consumer<Boolean> whenSettled) {
+            this.actor = actor;
+            this.job = job;
+            this.startNanos = startNanos;
+            this.whenSettled = whenSettled;
+        }
+
+        void start() {
+            var options = TransactionOptions.labelled(job.kind()).onDurable(time -> durableNanos = System.nanoTime());
+            actor.hawser().runAsync(options, this::attempt).whenComplete(this::onOutcome);
+        }
+
+        private void attempt(Transaction tx) {
+            attempts = tx.attempt();
+            lastAttemptNanos = System.nanoTime();
+            job.body().accept(tx);
+        }
+
+        private void onOutcome(@Nullable Outcome<?> outcome, @Nullable Throwable failure) {
+            long nowNanos = System.nanoTime();
+            actor.inFlight.decrementAndGet();
+            if (outcome instanceof Outcome.Committed<?> commit && commit.inView()) {
+                actor.order()
+                        .onConfirmed(commit.time(), actor.hawser().snapshot().time());
+                recordCommit(commit.time(), nowNanos);
+                settle(true);
+                return;
+            }
+            recordUnfinished(reasonOf(outcome), nowNanos);
+            if (failure != null) {
+                measurements.violations.report(job.kind() + " threw in process " + actor.number() + ": " + failure);
+            }
+            if (outcome instanceof Outcome.Unknown<?> unknown) {
+                resolve(unknown.id());
+            } else {
+                settle(outcome instanceof Outcome.Committed);
+            }
+        }
+
+        private void recordCommit(long time, long nowNanos) {
+            confirmed.increment();
+            commitGaps.onEvent(nowNanos);
+            Bucket ofClass = measurements.ofClass(job.kind());
+            secondOf(nowNanos).commits.incrementAndGet();
+            if (timetable.measures(nowNanos)) {
+                ofClass.commits.incrementAndGet();
+                actor.commits.incrementAndGet();
+            }
+            List<Bucket> buckets = recordEnd(nowNanos);
+            buckets.forEach(bucket -> bucket.confirm.recordNanos(nowNanos - startNanos));
+            if (isMeasured(nowNanos)) {
+                ofClass.durable.recordNanos(durableNanos - startNanos);
+                if (attempts > 1) {
+                    ofClass.turn.recordNanos(durableNanos - lastAttemptNanos);
+                }
+            }
+            Integer watcher = sightings.drawWatcher(actor.number(), job.share());
+            if (watcher != null) {
+                sightings.await(watcher, time, startNanos, nowNanos, buckets);
+            }
+        }
+
+        private void recordUnfinished(String reason, long nowNanos) {
+            unfinished.increment();
+            boolean watched = sightings.drawWatcher(actor.number(), job.share()) != null;
+            for (Bucket bucket : recordEnd(nowNanos)) {
+                bucket.unfinished.incrementAndGet();
+                bucket.confirm.recordNever();
+                if (watched) {
+                    bucket.visible.recordNever();
+                }
+            }
+            if (isMeasured(nowNanos)) {
+                measurements.ofClass(job.kind()).durable.recordNever();
+                measurements.unfinishedByReason.merge(reason, 1L, Long::sum);
+            }
+        }
+
+        /** Records what does not depend on the outcome, and returns where the times belong. */
+        private List<Bucket> recordEnd(long nowNanos) {
+            if (!isMeasured(nowNanos)) {
+                return List.of(secondOf(startNanos));
+            }
+            Bucket ofClass = measurements.ofClass(job.kind());
+            ofClass.attempts.addAndGet(attempts);
+            longestWaitNanos.accumulateAndGet(nowNanos - startNanos, Math::max);
+            return List.of(secondOf(startNanos), ofClass);
+        }
+
+        /** In a closed loop, a writer that has been starving since the warm-up must not escape the figures. */
+        private boolean isMeasured(long nowNanos) {
+            return openLoop ? timetable.measures(startNanos) : nowNanos >= timetable.measureNanos();
+        }
+
+        private Bucket secondOf(long nanos) {
+            return measurements.ofSecond((int) Math.floor(timetable.secondsAt(nanos)));
+        }
+
+        private void resolve(TransactionId id) {
+            actor.hawser().resolveAsync(id).whenComplete((resolution, failure) -> {
+                if (resolution instanceof Resolution.Committed || resolution instanceof Resolution.Aborted) {
+                    measurements.note(Figure.RESOLVED_UNKNOWNS, 1);
+                    settle(resolution instanceof Resolution.Committed);
+                } else if (resolution instanceof Resolution.Expired) {
+                    measurements.violations.report("the outcome of " + id + " expired during the run");
+                    settle(false);
+                } else {
+                    AFTER_A_PAUSE.execute(() -> resolve(id));
+                }
+            });
+        }
+
+        private void settle(boolean applied) {
+            if (applied) {
+                measurements.evidence.onApplied(job.amount());
+            }
+            whenSettled.accept(applied);
+            unsettled.decrementAndGet();
+        }
+    }
+
+    private static String reasonOf(@Nullable Outcome<?> outcome) {
+        if (outcome instanceof Outcome.Refused<?> refused) {
+            return "refused " + refused.reason();
+        } else if (outcome instanceof Outcome.Aborted<?> aborted) {
+            return "aborted " + aborted.reason();
+        } else if (outcome instanceof Outcome.Committed) {
+            return "not in view";
+        }
+        return outcome == null ? "threw" : "unknown";
+    }
+}

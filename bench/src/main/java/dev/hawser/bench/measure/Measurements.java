@@ -1,0 +1,54 @@
+package dev.hawser.bench.measure;
+
+import dev.hawser.bench.check.Evidence;
+import dev.hawser.bench.check.Violations;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** All that a driver, a part or a whole run has found. Any thread may use it. */
+public final class Measurements {
+    public final Map<String, Bucket> classes = new ConcurrentHashMap<>();
+    /** Counted from the end of the warm-up. Commits go by when they were confirmed, the rest by intended start. */
+    public final Map<Integer, Bucket> seconds = new ConcurrentHashMap<>();
+
+    public final Map<Figure, Double> figures = new ConcurrentHashMap<>();
+    public final Map<String, Long> unfinishedByReason = new ConcurrentHashMap<>();
+    public final Map<Integer, Long> commitsByProcess = new ConcurrentHashMap<>();
+    public final Latencies generatorLateness = new Latencies();
+    public final Latencies consoleOpen = new Latencies();
+    public final Latencies windowShift = new Latencies();
+    public final Violations violations = new Violations();
+    public final Evidence evidence = new Evidence();
+
+    public Bucket ofClass(String kind) {
+        return classes.computeIfAbsent(kind, unused -> new Bucket());
+    }
+
+    public Bucket ofSecond(int second) {
+        return seconds.computeIfAbsent(second, unused -> new Bucket());
+    }
+
+    public void note(Figure figure, double value) {
+        figures.merge(figure, value, figure::merge);
+    }
+
+    /** Returns the sum of all classes. */
+    public Bucket total() {
+        var total = new Bucket();
+        classes.values().forEach(total::add);
+        return total;
+    }
+
+    public void add(Measurements other) {
+        other.classes.forEach((kind, bucket) -> ofClass(kind).add(bucket));
+        other.seconds.forEach((second, bucket) -> ofSecond(second).add(bucket));
+        other.figures.forEach(this::note);
+        other.unfinishedByReason.forEach((reason, count) -> unfinishedByReason.merge(reason, count, Long::sum));
+        commitsByProcess.putAll(other.commitsByProcess);
+        generatorLateness.add(other.generatorLateness);
+        consoleOpen.add(other.consoleOpen);
+        windowShift.add(other.windowShift);
+        violations.add(other.violations);
+        evidence.add(other.evidence);
+    }
+}

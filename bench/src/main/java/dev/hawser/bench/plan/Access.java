@@ -1,0 +1,56 @@
+package dev.hawser.bench.plan;
+
+import dev.hawser.Hawser;
+import dev.hawser.HawserBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param trustFile the PEM file of the authority to trust, which implies TLS
+ * @param tokenFile holds an access token, and is read again whenever one is needed
+ */
+public record Access(
+        String addresses,
+        boolean tls,
+        @Nullable String trustFile,
+        @Nullable String tokenFile) {
+    /** Thousands of processes may be connecting at once, on machines that are busy starting them. */
+    private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
+
+    public static Access plain(String addresses) {
+        return new Access(addresses, false, null, null);
+    }
+
+    public Access through(String otherAddresses) {
+        return new Access(otherAddresses, tls, trustFile, tokenFile);
+    }
+
+    public HawserBuilder builder() {
+        HawserBuilder builder = Hawser.builder(addresses).connectTimeout(CONNECT_TIMEOUT);
+        if (tls) {
+            builder.tls();
+        }
+        if (trustFile != null) {
+            builder.trust(Path.of(trustFile));
+        }
+        if (tokenFile != null) {
+            Path file = Path.of(tokenFile);
+            builder.token(() -> read(file));
+        }
+        return builder;
+    }
+
+    private static String read(Path file) {
+        try {
+            return Files.readString(file).strip();
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot read the token in " + file, failure);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.hawser.bench.plan;
+
+import dev.hawser.bench.workload.Moves;
+import dev.hawser.bench.workload.Schedule;
+import dev.hawser.bench.workload.Storm;
+import dev.hawser.bench.workload.Workload;
+import dev.hawser.bench.workload.peak.Peak;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all parts of a run must agree on.
+ *
+ * @param run names the run, and tells it from others on the same cluster
+ * @param writers how many processes write the hot objects, or for {@code moves} the transactions in flight
+ * @param rate multiplies every open-loop rate
+ */
+public record Plan(
+        String run,
+        Kind kind,
+        double scale,
+        int writers,
+        double rate,
+        int warmupSeconds,
+        int durationSeconds,
+        @Nullable Fault fault,
+        int parts) {
+    private static final int ONE_PAUSED_CONSOLE_IN = 20;
+
+    /** The reference workloads. */
+    public enum Kind {
+        PEAK,
+        MOVES,
+        STORM,
+        SCHEDULE;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** The events that can be added to a run. */
+    public enum Fault {
+        FREEZE_SERVER,
+        KILL_SERVER,
+        PAUSE_CONSOLES,
+        RECONNECT,
+        OVERLOAD;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
+    }
+
+    public Workload workload() {
+        return switch (kind) {
+            case PEAK -> new Peak(scale, writers);
+            case MOVES -> new Moves(scale, writers);
+            case STORM -> new Storm(run, writers);
+            case SCHEDULE -> new Schedule(run, writers);
+        };
+    }
+
+    /** Returns the processes that one part runs. They are consecutive, as neighbours watch each other's commits. */
+    public List<Integer> processesOf(int part) {
+        long all = workload().processes();
+        return IntStream.range((int) (all * part / parts), (int) (all * (part + 1) / parts))
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the consoles that this run's fault stops. */
+    public Set<Integer> pausedProcesses() {
+        if (fault != Fault.PAUSE_CONSOLES) {
+            return Set.of();
+        }
+        Workload workload = workload();
+        int[] consoles = IntStream.range(0, workload.processes())
+                .filter(workload::isConsole)
+                .toArray();
+        return IntStream.iterate(0, i -> i < consoles.length, i -> i + ONE_PAUSED_CONSOLE_IN)
+                .mapToObj(i -> consoles[i])
+                .collect(Collectors.toSet());
+    }
+}

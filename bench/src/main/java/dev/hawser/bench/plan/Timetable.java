@@ -1,0 +1,25 @@
+package dev.hawser.bench.plan;
+
+/** When a run starts, measures and ends, on {@link System#nanoTime}, which all JVMs of a machine share. */
+public record Timetable(long startNanos, long measureNanos, long endNanos) {
+    public static final long SECOND_NANOS = 1_000_000_000;
+
+    public static Timetable of(Plan plan, long startNanos) {
+        long measureNanos = startNanos + plan.warmupSeconds() * SECOND_NANOS;
+        return new Timetable(startNanos, measureNanos, measureNanos + plan.durationSeconds() * SECOND_NANOS);
+    }
+
+    public boolean measures(long nanos) {
+        return nanos >= measureNanos && nanos < endNanos;
+    }
+
+    /** Returns the moment at which a fraction of the measured time has passed. */
+    public long at(double fraction) {
+        return measureNanos + (long) (fraction * (endNanos - measureNanos));
+    }
+
+    /** Returns how far into the measured time a moment is. It is negative during the warm-up. */
+    public double secondsAt(long nanos) {
+        return (double) (nanos - measureNanos) / SECOND_NANOS;
+    }
+}

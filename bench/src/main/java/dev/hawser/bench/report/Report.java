@@ -1,0 +1,224 @@
+package dev.hawser.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.bench.measure.Bucket;
+import dev.hawser.bench.measure.Figure;
+import dev.hawser.bench.measure.Latencies;
+import dev.hawser.bench.measure.Measurements;
+import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.run.PartResult;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The figures of a whole run. {@code docs/benchmarks.md} says what each key means. */
+public final class Report {
+    private static final double MIB = 1 << 20;
+    private static final Map<Figure, String> PLAIN_KEYS = new EnumMap<>(Map.of(
+            Figure.DRIVER_JVMS, "driverJvms",
+            Figure.MOST_PROCESSES_PER_JVM, "processesPerJvm",
+            Figure.DRIVER_CORES, "driverCores",
+            Figure.SERVER_CORES, "serverCores",
+            Figure.COMMIT_STALL_MILLIS, "longestCommitStallMs",
+            Figure.VIEW_STALL_MILLIS, "longestViewStallMs",
+            Figure.SAMPLED_VIEWS, "sampledViews",
+            Figure.COMPARED_COPIES, "comparedCopies",
+            Figure.RESOLVED_UNKNOWNS, "resolvedUnknowns",
+            Figure.MAX_WAIT_MILLIS, "maxWaitMs"));
+    private static final Map<Figure, String> FAULT_KEYS = new EnumMap<>(Map.of(
+            Figure.FAULT_START_SECONDS, "faultStartSecond",
+            Figure.FAULT_END_SECONDS, "faultEndSecond",
+            Figure.CURRENT_AGAIN_MILLIS, "currentAgainMs",
+            Figure.CAPACITY_PER_SECOND, "capacityPerSecond",
+            Figure.OFFERED_PER_SECOND, "offeredPerSecond",
+            Figure.GOODPUT_PER_SECOND, "goodputPerSecond"));
+
+    private final Plan plan;
+    private final Measurements measurements;
+    private final ObjectNode json = JsonNodeFactory.instance.objectNode();
+
+    public Report(PartResult whole) {
+        this.plan = whole.plan();
+        this.measurements = whole.measurements();
+        putPlan(whole.seed());
+        putTotals();
+        putFigures(PLAIN_KEYS);
+        putServerMemory();
+        putSpread("generatorLate", measurements.generatorLateness);
+        putSpread("open", measurements.consoleOpen);
+        putSpread("shift", measurements.windowShift);
+        putClasses();
+        putFault();
+        putTimeline();
+    }
+
+    public JsonNode json() {
+        return json;
+    }
+
+    public boolean isClean() {
+        return measurements.violations.count() == 0;
+    }
+
+    /** JSON has no word for infinity, but parsers read a number that is too large as infinite. */
+    public String toJsonText() {
+        return json.toPrettyString().replace("\"Infinity\"", "1e999") + "\n";
+    }
+
+    private void putPlan(long seed) {
+        json.put("workload", plan.kind().toString())
+                .put("scale", plan.scale())
+                .put("writers", plan.writers())
+                .put("rate", plan.rate())
+                .put("seed", seed)
+                .put("warmupSeconds", plan.warmupSeconds())
+                .put("durationSeconds", plan.durationSeconds())
+                .put("parts", plan.parts())
+                .put("processes", plan.workload().processes());
+    }
+
+    private void putTotals() {
+        Bucket total = measurements.total();
+        double perSecond = (double) total.commits.get() / plan.durationSeconds();
+        json.set("commitsPerSecond", number(perSecond));
+        json.put("unfinished", total.unfinished.get());
+        new TreeMap<>(measurements.unfinishedByReason).forEach(json.putObject("unfinishedByReason")::put);
+        json.put("violations", measurements.violations.count());
+        measurements.violations.examples().forEach(json.putArray("violationExamples")::add);
+        putTimes(json, total);
+        if (!plan.workload().isOpenLoop()) {
+            json.set("jain", number(jain(measurements.commitsByProcess.values())));
+        }
+        if (plan.kind() == Plan.Kind.STORM) {
+            json.set("handoffMs", number(1e3 / perSecond));
+        }
+        json.set(
+                "longestStallMs",
+                number(Math.max(figure(Figure.COMMIT_STALL_MILLIS), figure(Figure.VIEW_STALL_MILLIS))));
+    }
+
+    private void putServerMemory() {
+        double start = figure(Figure.SERVER_START_BYTES);
+        double end = figure(Figure.SERVER_END_BYTES);
+        if (start > 0) {
+            json.set("serverMemoryStartMib", number(start / MIB));
+            json.set("serverMemoryEndMib", number(end / MIB));
+            json.set("serverMemoryGrowth", number(end / start - 1));
+        }
+    }
+
+    private void putClasses() {
+        Map<String, Bucket> classes = new TreeMap<>(measurements.classes);
+        classes.entrySet().stream()
+                .filter(entry -> entry.getValue().visible.count() > 0)
+                .max(Comparator.comparingDouble(
+                        entry -> entry.getValue().visible.millisAt(99)))
+                .ifPresent(worst -> {
+                    json.put("worstClass", worst.getKey());
+                    putPercentile(json, "worstVisibleP99Ms", worst.getValue().visible, 99);
+                });
+        ObjectNode all = json.putObject("classes");
+        classes.forEach((kind, bucket) -> {
+            ObjectNode one = all.putObject(kind);
+            one.set("perSecond", number((double) bucket.commits.get() / plan.durationSeconds()));
+            one.put("unfinished", bucket.unfinished.get());
+            putTimes(one, bucket);
+        });
+    }
+
+    private static void putTimes(ObjectNode node, Bucket bucket) {
+        long commits = bucket.confirm.count() - bucket.unfinished.get();
+        node.set(
+                "attemptsPerCommit",
+                number(commits == 0 ? Double.POSITIVE_INFINITY : (double) bucket.attempts.get() / commits));
+        node.put("commitsAfterRerun", bucket.turn.count());
+        putPercentile(node, "turnP50Ms", bucket.turn, 50);
+        putPercentile(node, "durableP50Ms", bucket.durable, 50);
+        putPercentile(node, "durableP99Ms", bucket.durable, 99);
+        putPercentile(node, "confirmP50Ms", bucket.confirm, 50);
+        putPercentile(node, "confirmP99Ms", bucket.confirm, 99);
+        putPercentile(node, "confirmP999Ms", bucket.confirm, 99.9);
+        putPercentile(node, "confirmMaxMs", bucket.confirm, 100);
+        putPercentile(node, "visibleP50Ms", bucket.visible, 50);
+        putPercentile(node, "visibleP99Ms", bucket.visible, 99);
+        node.put("visibleSamples", bucket.visible.count());
+    }
+
+    private void putFault() {
+        if (plan.fault() == null) {
+            return;
+        }
+        json.put("fault", plan.fault().toString());
+        putFigures(FAULT_KEYS);
+        if (measurements.figures.containsKey(Figure.CAPACITY_PER_SECOND)) {
+            json.set(
+                    "goodput",
+                    number(figure(Figure.GOODPUT_PER_SECOND) / Math.max(1, figure(Figure.CAPACITY_PER_SECOND))));
+        }
+        double[] p99s = IntStream.range(0, plan.durationSeconds())
+                .mapToObj(measurements::ofSecond)
+                .mapToDouble(second -> Math.max(second.confirm.millisAt(99), second.visible.millisAt(99)))
+                .toArray();
+        double seconds =
+                Recovery.seconds(p99s, figure(Figure.FAULT_START_SECONDS), figure(Figure.RECOVERY_FROM_SECONDS));
+        json.set("recoveryMs", number(seconds * 1e3));
+    }
+
+    private void putTimeline() {
+        ArrayNode timeline = json.putArray("timeline");
+        for (int second = -plan.warmupSeconds(); second < plan.durationSeconds(); second++) {
+            Bucket bucket = measurements.ofSecond(second);
+            ObjectNode row = timeline.addObject()
+                    .put("second", second)
+                    .put("commits", bucket.commits.get())
+                    .put("unfinished", bucket.unfinished.get());
+            putPercentile(row, "confirmP50Ms", bucket.confirm, 50);
+            putPercentile(row, "confirmP99Ms", bucket.confirm, 99);
+            putPercentile(row, "visibleP99Ms", bucket.visible, 99);
+        }
+    }
+
+    private void putFigures(Map<Figure, String> keys) {
+        keys.forEach((figure, key) -> {
+            if (measurements.figures.containsKey(figure)) {
+                json.set(key, number(figure(figure)));
+            }
+        });
+    }
+
+    private void putSpread(String name, Latencies latencies) {
+        putPercentile(json, name + "P50Ms", latencies, 50);
+        putPercentile(json, name + "P99Ms", latencies, 99);
+        putPercentile(json, name + "MaxMs", latencies, 100);
+    }
+
+    private double figure(Figure figure) {
+        return measurements.figures.getOrDefault(figure, 0.0);
+    }
+
+    private static void putPercentile(ObjectNode node, String key, Latencies latencies, double percentile) {
+        if (latencies.count() > 0) {
+            node.set(key, number(latencies.millisAt(percentile)));
+        }
+    }
+
+    /** Returns Jain's index: 1 if all got the same, and 1/n if one got everything. */
+    private static double jain(Collection<Long> commits) {
+        double sum = commits.stream().mapToDouble(Long::doubleValue).sum();
+        double squares = commits.stream()
+                .mapToDouble(count -> Math.pow(count.doubleValue(), 2))
+                .sum();
+        return sum == 0 ? 0 : sum * sum / (commits.size() * squares);
+    }
+
+    private static JsonNode number(double value) {
+        return DoubleNode.valueOf(Math.rint(value * 1e4) / 1e4);
+    }
+}

@@ -1,0 +1,121 @@
+package dev.hawser.bench.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Puts a report into words. The headline comes last, where a glance at the terminal finds it. */
+public final class Summary {
+    private static final Pattern KEY = Pattern.compile("\\{(\\w+)}");
+    private static final String ROW = "%-11s%10s%10s%10s%10s%10s%10s%10s%10s%12s%n";
+    private static final List<String> COLUMNS = List.of(
+            "perSecond",
+            "attemptsPerCommit",
+            "durableP50Ms",
+            "confirmP50Ms",
+            "confirmP99Ms",
+            "confirmP999Ms",
+            "visibleP50Ms",
+            "visibleP99Ms",
+            "unfinished");
+
+    /** Each line is left out of a report that lacks one of its keys. */
+    private static final List<String> DETAILS = List.of(
+            "Load       {processes} processes in {driverJvms} JVMs, at most {processesPerJvm} to one, on {driverCores} cores",
+            "Generator  late by {generatorLateP99Ms} ms at p99, {generatorLateMaxMs} ms at most",
+            "Servers    {serverCores} cores; live memory from {serverMemoryStartMib} to {serverMemoryEndMib} MiB",
+            "Opening    a process's shares at the start: p50 {openP50Ms} ms, p99 {openP99Ms} ms",
+            "           one more share under load: p50 {shiftP50Ms} ms, p99 {shiftP99Ms} ms",
+            "Waits      longest {maxWaitMs} ms; commits stalled {longestCommitStallMs} ms, a view {longestViewStallMs} ms",
+            "Fairness   Jain's index {jain}",
+            "Fault      {fault} from {faultStartSecond} s to {faultEndSecond} s; latency normal after {recoveryMs} ms",
+            "           consoles current again after {currentAgainMs} ms",
+            "           carried {capacityPerSecond}/s; offered {offeredPerSecond}/s, confirmed {goodputPerSecond}/s",
+            "Checked    {sampledViews} sampled views",
+            "           {resolvedUnknowns} unknown outcomes, all resolved",
+            "           {comparedCopies} final copies of shares");
+
+    /** The first that the report has all keys for is printed. */
+    private static final List<String> HEADLINES = List.of(
+            "{workload}: {commitsPerSecond} commits/s, handoff {handoffMs} ms, Jain {jain}, {attemptsPerCommit} attempts per"
+                    + " commit, longest wait {maxWaitMs} ms, {unfinished} unfinished, {violations} violations",
+            "{workload}: {commitsPerSecond} commits/s, {unfinished} unfinished, {violations} violations; worst class"
+                    + " {worstClass} confirmed and visible at p99 {worstVisibleP99Ms} ms",
+            "{workload}: {commitsPerSecond} commits/s, p50 {durableP50Ms} ms to durable and {confirmP50Ms} ms to confirmed,"
+                    + " p99 {confirmP99Ms} ms, {unfinished} unfinished, {violations} violations",
+            "{workload}: nothing was measured, {violations} violations");
+
+    private final JsonNode json;
+
+    public Summary(Report report) {
+        this.json = report.json();
+    }
+
+    public void print(PrintWriter out) {
+        out.println();
+        printClasses(out);
+        out.println();
+        DETAILS.forEach(template -> fill(template).ifPresent(out::println));
+        json.path("unfinishedByReason")
+                .properties()
+                .forEach(reason -> out.println("Unfinished " + text(reason.getValue()) + " " + reason.getKey()));
+        printViolations(out);
+        out.println();
+        out.println(HEADLINES.stream()
+                .flatMap(template -> fill(template).stream())
+                .findFirst()
+                .orElseThrow());
+        out.flush();
+    }
+
+    public void printClasses(PrintWriter out) {
+        out.printf(ROW, "", "", "attempts", "durable", "confirmed", "", "", "visible", "", "");
+        out.printf(
+                ROW,
+                "class",
+                "a second",
+                "a commit",
+                "p50 ms",
+                "p50 ms",
+                "p99",
+                "p99.9",
+                "p50 ms",
+                "p99",
+                "unfinished");
+        json.path("classes").properties().forEach(one -> {
+            Stream<String> cells =
+                    COLUMNS.stream().map(key -> text(one.getValue().path(key)));
+            out.printf(ROW, Stream.concat(Stream.of(one.getKey()), cells).toArray());
+        });
+    }
+
+    public void printViolations(PrintWriter out) {
+        json.path("violationExamples").forEach(example -> out.println("VIOLATION  " + example.asText()));
+    }
+
+    /** Replaces each {@code {key}} with its figure, and gives nothing if one is missing. */
+    public Optional<String> fill(String template) {
+        boolean complete = KEY.matcher(template).results().allMatch(key -> json.has(key.group(1)));
+        return complete
+                ? Optional.of(KEY.matcher(template)
+                        .replaceAll(key -> Matcher.quoteReplacement(text(json.path(key.group(1))))))
+                : Optional.empty();
+    }
+
+    private static String text(JsonNode figure) {
+        if (!figure.isNumber()) {
+            return figure.isMissingNode() ? "-" : figure.asText();
+        }
+        double value = figure.asDouble();
+        if (Double.isInfinite(value)) {
+            return "inf";
+        }
+        int decimals = value >= 100 || value == Math.rint(value) ? 0 : value >= 10 ? 1 : value >= 1 ? 2 : 3;
+        return String.format(Locale.ROOT, "%,." + decimals + "f", value);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.hawser.bench.run;
+
+import dev.hawser.bench.driver.Step;
+import dev.hawser.bench.measure.Figure;
+import dev.hawser.bench.measure.Measurements;
+import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.plan.Timetable;
+import dev.hawser.bench.plan.Waits;
+import dev.hawser.launch.ServerProcess;
+import dev.hawser.launch.Signals;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The events that can be added to a run, each timed as a fraction of the measured time. */
+record Faults(
+        Timetable timetable,
+        Drivers drivers,
+        List<ServerProcess> servers,
+        Measurements measurements,
+        Audience audience) {
+    private static final double STRIKE_AT = 1.0 / 3;
+    private static final double RETURN_AT = 2.0 / 3;
+    private static final long MAX_OUTAGE_NANOS = 10 * Timetable.SECOND_NANOS;
+    private static final double PAUSE_AT = 0.05;
+    private static final double WAKE_AT = 0.9;
+
+    void cause(Plan.Fault fault) {
+        switch (fault) {
+            case FREEZE_SERVER -> takeOutBusiestServer("Freezing", ServerProcess::freeze, ServerProcess::thaw);
+            case KILL_SERVER -> takeOutBusiestServer("Killing", ServerProcess::kill, ServerProcess::start);
+            case PAUSE_CONSOLES -> drivers.idle().ifPresent(this::pause);
+            case RECONNECT -> cutConsoles();
+            case OVERLOAD -> new Overload(timetable, drivers, measurements, audience).cause();
+        }
+    }
+
+    private void takeOutBusiestServer(String verb, Consumer<ServerProcess> strike, Consumer<ServerProcess> restore) {
+        Waits.until(timetable.measureNanos());
+        List<Duration> before = servers.stream().map(ServerProcess::cpuTime).toList();
+        Waits.until(timetable.at(STRIKE_AT));
+        ServerProcess busiest = servers.stream()
+                .filter(ServerProcess::isStore)
+                .max(Comparator.comparing(server -> server.cpuTime().minus(before.get(servers.indexOf(server)))))
+                .orElseThrow();
+        audience.onNews(verb + " the busiest leader, " + busiest);
+        noteNow(Figure.FAULT_START_SECONDS, Figure.RECOVERY_FROM_SECONDS);
+        strike.accept(busiest);
+        Waits.until(Math.min(timetable.at(RETURN_AT), System.nanoTime() + MAX_OUTAGE_NANOS));
+        audience.onNews("Bringing back " + busiest);
+        restore.accept(busiest);
+        noteNow(Figure.FAULT_END_SECONDS);
+    }
+
+    private void pause(DriverProcess consoles) {
+        Waits.until(timetable.at(PAUSE_AT));
+        audience.onNews("Stopping 5% of the consoles");
+        Signals.freeze(consoles.pid());
+        noteNow(Figure.FAULT_START_SECONDS);
+        Waits.until(timetable.at(WAKE_AT));
+        audience.onNews("Waking the consoles");
+        long wokenNanos = System.nanoTime();
+        Signals.thaw(consoles.pid());
+        noteNow(Figure.FAULT_END_SECONDS, Figure.RECOVERY_FROM_SECONDS);
+        measurements.note(
+                Figure.CURRENT_AGAIN_MILLIS, consoles.take(Step.at(Step.Kind.CATCH_UP, wokenNanos), Double.class));
+    }
+
+    private void cutConsoles() {
+        Waits.until(timetable.at(STRIKE_AT));
+        audience.onNews("Breaking every console's connection");
+        noteNow(Figure.FAULT_START_SECONDS, Figure.RECOVERY_FROM_SECONDS);
+        drivers.take(Step.of(Step.Kind.CUT_CONSOLES));
+        noteNow(Figure.FAULT_END_SECONDS);
+        drivers.take(Step.at(Step.Kind.CATCH_UP, System.nanoTime()), Double.class)
+                .forEach(millis -> measurements.note(Figure.CURRENT_AGAIN_MILLIS, millis));
+    }
+
+    private void noteNow(Figure... moments) {
+        for (Figure moment : moments) {
+            measurements.note(moment, timetable.secondsAt(System.nanoTime()));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.hawser.bench.workload;
+
+import dev.hawser.Transaction;
+import java.util.List;
+
+/** A reference workload. Shares and processes are numbered from 0, and every machine derives the same layout. */
+public interface Workload {
+    /** Returns the names of the shares. */
+    List<String> shares();
+
+    /** Returns what the names of the shares start with. Runs with the same prefix use the same data. */
+    String prefix();
+
+    /** Writes a share's first contents. */
+    void load(Transaction tx, int share, Holdings holdings);
+
+    /** Returns how many containers all shares hold together. */
+    default int containers() {
+        return 0;
+    }
+
+    int processes();
+
+    /** Returns the shares that a process opens at the start. */
+    List<Integer> sharesOf(int process);
+
+    /** Returns the shares that a process keeps open throughout. */
+    default List<Integer> lastingSharesOf(int process) {
+        return sharesOf(process);
+    }
+
+    /** Returns whether the faults that strike consoles apply to a process. */
+    default boolean isConsole(int process) {
+        return true;
+    }
+
+    /** Returns whether work arrives whether or not earlier work has finished. */
+    default boolean isOpenLoop() {
+        return false;
+    }
+
+    /** Estimates the heap that one copy of a share needs, with room for the collector. */
+    int heapMibPerShare();
+
+    /** Tells a process what to do once the run starts. */
+    void instruct(SimulatedProcess process);
+}

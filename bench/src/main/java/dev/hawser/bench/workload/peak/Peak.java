@@ -1,0 +1,151 @@
+package dev.hawser.bench.workload.peak;
+
+import dev.hawser.Transaction;
+import dev.hawser.bench.workload.Container;
+import dev.hawser.bench.workload.Holdings;
+import dev.hawser.bench.workload.Note;
+import dev.hawser.bench.workload.SimulatedProcess;
+import dev.hawser.bench.workload.Slot;
+import dev.hawser.bench.workload.Workload;
+import dev.hawser.bench.workload.peak.Port.Role;
+import dev.hawser.bench.workload.peak.Port.Station;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** The port's busiest hour: its data, and who sends how much of what. Rates are per second. */
+public final class Peak implements Workload {
+    private static final double STATUS_RATE = 30_000;
+    private static final double LOCAL_MOVE_RATE = 15_000;
+    private static final double CROSS_MOVE_RATE = 12_000;
+    private static final double FIVE_SHARES_RATE = 1_000;
+    private static final double CONSOLE_RATE_OF_EACH_MOVE = 0.5;
+    private static final double HOT_WRITER_ENTRY_RATE = 4.25;
+    private static final double HOT_WRITER_MOVE_RATE = 0.5;
+    private static final double HOT_WRITER_HEADER_RATE = 0.25;
+
+    private static final int CONTAINER_BYTES = 256;
+    private static final int SLOT_BYTES = 32;
+    private static final int ENTRY_BYTES = 128;
+    private static final int HEADER_BYTES = 512;
+    private static final int CRANES = 6;
+
+    private final double scale;
+    private final Port port;
+
+    public Peak(double scale, int hotWriters) {
+        this.scale = scale;
+        this.port = new Port(scale, hotWriters);
+    }
+
+    @Override
+    public String prefix() {
+        return "bench/peak-" + port.yards + "-" + port.berths + "/";
+    }
+
+    @Override
+    public List<String> shares() {
+        return IntStream.range(0, port.yards + port.berths)
+                .mapToObj(share -> prefix() + (share < port.yards ? "yard/" + share : "berth/" + (share - port.yards)))
+                .toList();
+    }
+
+    @Override
+    public void load(Transaction tx, int share, Holdings holdings) {
+        Area area = port.areaOf(share);
+        List<Integer> slots =
+                new ArrayList<>(IntStream.range(0, area.slots).boxed().toList());
+        Collections.shuffle(slots, new Random(share));
+        for (int i = 0; i < area.slots; i++) {
+            int container = i < area.containers ? port.firstContainer(share) + i : Slot.NO_CONTAINER;
+            holdings.slots().put(tx, slots.get(i), Slot.ofSize(SLOT_BYTES, container));
+            if (container != Slot.NO_CONTAINER) {
+                int place = Slot.place(share, slots.get(i));
+                holdings.containers().put(tx, container, Container.ofSize(CONTAINER_BYTES, place));
+            }
+        }
+        if (area == Area.BERTH) {
+            holdings.notes().put(tx, Holdings.HEADER, Note.ofSize(HEADER_BYTES));
+            for (int crane = 0; crane < CRANES; crane++) {
+                holdings.notes().put(tx, "crane-" + crane, Note.ofSize(ENTRY_BYTES));
+            }
+            for (int entry = 0; entry < Port.ENTRIES; entry++) {
+                holdings.entries().put(tx, entry, Note.ofSize(ENTRY_BYTES));
+            }
+        }
+    }
+
+    @Override
+    public int containers() {
+        return port.firstContainer(port.yards + port.berths);
+    }
+
+    @Override
+    public int processes() {
+        return port.stations.size();
+    }
+
+    @Override
+    public List<Integer> sharesOf(int process) {
+        Station station = port.stations.get(process);
+        if (station.role() == Role.READER) {
+            return IntStream.range(0, port.yards + port.berths).boxed().toList();
+        }
+        List<Integer> shares = new ArrayList<>(port.adjacentYards(station.firstYard(), station.yards()));
+        shares.add(station.berth());
+        return shares;
+    }
+
+    @Override
+    public List<Integer> lastingSharesOf(int process) {
+        List<Integer> shares = sharesOf(process);
+        return isConsole(process) ? shares.subList(1, shares.size()) : shares;
+    }
+
+    @Override
+    public boolean isConsole(int process) {
+        return port.stations.get(process).role() == Role.CONSOLE;
+    }
+
+    @Override
+    public boolean isOpenLoop() {
+        return true;
+    }
+
+    @Override
+    public int heapMibPerShare() {
+        return 7;
+    }
+
+    @Override
+    public void instruct(SimulatedProcess process) {
+        Station station = port.stations.get(process.number());
+        if (station.role() == Role.READER) {
+            return;
+        }
+        var window = new Window(port, station, process);
+        var work = new PortWork(port, process, window, station.berth());
+        boolean hot = station.berth() == port.hotBerth();
+        if (station.role() == Role.CONSOLE) {
+            process.sendAtRate(CONSOLE_RATE_OF_EACH_MOVE, work::localMove);
+            process.sendAtRate(CONSOLE_RATE_OF_EACH_MOVE, work::crossMove);
+            process.everySecond(new Browser(process, window)::browse);
+            process.everySecond(window::sometimesShift);
+        } else {
+            double byConsoles = port.consoles * CONSOLE_RATE_OF_EACH_MOVE;
+            process.sendAtRate(STATUS_RATE * scale / port.services, work::status);
+            process.sendAtRate((LOCAL_MOVE_RATE * scale - byConsoles) / port.services, work::localMove);
+            process.sendAtRate((CROSS_MOVE_RATE * scale - byConsoles) / port.services, work::crossMove);
+            if (!hot) {
+                process.sendAtRate(FIVE_SHARES_RATE * scale / (port.services - port.hotServices), work::fiveShares);
+            }
+        }
+        if (hot) {
+            process.sendAtRate(HOT_WRITER_ENTRY_RATE, work::hotEntry);
+            process.sendAtRate(HOT_WRITER_MOVE_RATE, work::hotMove);
+            process.sendAtRate(HOT_WRITER_HEADER_RATE, work::hotHeader);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.hawser.bench.workload.peak;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Who opens what. The yard's shares come first and form a ring; the berths follow, and the first of them is hot.
+ *
+ * <p>Processes are numbered in the order of their places on the ring, and hot consoles come in pairs. So any run of
+ * numbers that is given to one machine holds processes that watch each other's commits.
+ */
+final class Port {
+    static final int ENTRIES = 256;
+    private static final int CONSOLE_YARDS = 4;
+    private static final int SERVICE_YARDS = 16;
+    /** At a quarter of the full size, 390 of 750 consoles are hot. Smaller ports keep that proportion. */
+    private static final double MAX_HOT_CONSOLE_FRACTION = 0.52;
+
+    enum Role {
+        CONSOLE,
+        SERVICE,
+        READER
+    }
+
+    /** A process, which opens some adjacent shares of the yard and one berth, or all berths if it is a reader. */
+    record Station(Role role, int firstYard, int yards, int berth) {}
+
+    final int yards;
+    final int berths;
+    final int consoles;
+    final int services;
+    final int hotServices;
+    final List<Station> stations = new ArrayList<>();
+
+    Port(double scale, int hotWriters) {
+        yards = scaled(360, scale, CONSOLE_YARDS + 1);
+        berths = scaled(40, scale, 2);
+        consoles = scaled(3_000, scale, 4);
+        services = scaled(148, scale, 2);
+        hotServices = Math.min(scaled(40, scale, 1), hotWriters);
+        int hotConsoles = Math.min(hotWriters - hotServices, (int) Math.round(consoles * MAX_HOT_CONSOLE_FRACTION));
+        spread(Role.CONSOLE, consoles, CONSOLE_YARDS, hotConsoles, 2);
+        spread(Role.SERVICE, services, Math.min(SERVICE_YARDS, yards), hotServices, 1);
+        spread(Role.READER, scaled(2, scale, 1), yards, 0, 1);
+        stations.sort(Comparator.comparingInt(Station::firstYard));
+    }
+
+    int hotBerth() {
+        return yards;
+    }
+
+    Area areaOf(int share) {
+        return share < yards ? Area.YARD : Area.BERTH;
+    }
+
+    /** Returns the number of the first container that is loaded into a share. */
+    int firstContainer(int share) {
+        return Math.min(share, yards) * Area.YARD.containers + Math.max(0, share - yards) * Area.BERTH.containers;
+    }
+
+    List<Integer> adjacentYards(int first, int count) {
+        return IntStream.range(first, first + count)
+                .mapToObj(yard -> yard % yards)
+                .toList();
+    }
+
+    static int weightOf(int yard) {
+        return yard % 5 == 0 ? 4 : 1;
+    }
+
+    private void spread(Role role, int count, int window, int hot, int hotTogether) {
+        int hotLeft = hot;
+        for (int i = 0; i < count; i++) {
+            int groupEnd = Math.min(count, (i / hotTogether + 1) * hotTogether);
+            int groupStart = i - i % hotTogether;
+            boolean continuesGroup =
+                    i > groupStart && stations.get(stations.size() - 1).berth() == hotBerth();
+            boolean isDue = i == groupStart && (long) (hot - hotLeft) * count < (long) hot * groupEnd;
+            boolean isHot = hotLeft > 0 && (isDue || continuesGroup);
+            hotLeft -= isHot ? 1 : 0;
+            int berth = hotBerth() + (isHot ? 0 : 1 + i * (berths - 1) / count);
+            stations.add(new Station(role, i * yards / count, window, berth));
+        }
+    }
+
+    private static int scaled(int full, double scale, int min) {
+        return Math.max(min, (int) Math.round(full * scale));
+    }
+}
