@@ -1,5 +1,6 @@
 package dev.hawser.bench.driver;
 
+import dev.hawser.HawserBuilder;
 import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.measure.Sightings;
@@ -63,17 +64,17 @@ final class Driver {
     }
 
     private void open() {
-        Access direct = assignment.access();
-        Access forConsoles = direct;
+        Access access = assignment.access();
+        HawserBuilder direct = access.builder();
+        HawserBuilder forConsoles = direct;
         if (assignment.plan().fault() == Plan.Fault.RECONNECT) {
-            relay = new Relay(direct.addresses());
-            forConsoles = direct.through(relay.addresses());
+            relay = new Relay(access.addresses());
+            forConsoles = access.through(relay.addresses()).builder().onlyGivenAddresses();
         }
         List<String> names = workload.shares();
         for (int number : assignment.processes()) {
             boolean console = workload.isConsole(number);
-            var actor =
-                    new Actor(number, (console ? forConsoles : direct).builder().connect(), names, measurements);
+            var actor = new Actor(number, (console ? forConsoles : direct).connect(), names, measurements);
             long startNanos = System.nanoTime();
             actor.openAll(workload.sharesOf(number));
             if (console) {
