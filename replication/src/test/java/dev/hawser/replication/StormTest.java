@@ -5,17 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.replication.harness.Storm;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Set {@code -Dstorm.first} and {@code -Dstorm.seeds} for a longer hunt, or to replay one seed. */
 class StormTest {
     @Test
-    void noConfirmedCommandIsLostAndEveryGroupRecovers() {
+    void noConfirmedCommandIsLostUnderEveryKindOfFault() {
+        runSeeds(Storm::new);
+    }
+
+    @Test
+    void noConfirmedCommandIsLostUnderAFewKindsOfFault() {
+        runSeeds(seed -> new Storm(seed).focused());
+    }
+
+    private static void runSeeds(LongFunction<Storm> storms) {
         long first = Long.getLong("storm.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))
                 .parallel()
-                .mapToObj(StormTest::failureOf)
+                .mapToObj(seed -> failureOf(storms.apply(seed), seed))
                 .flatMap(Optional::stream)
                 .toList();
 
@@ -33,9 +43,9 @@ class StormTest {
         }
     }
 
-    private static Optional<AssertionError> failureOf(long seed) {
+    private static Optional<AssertionError> failureOf(Storm storm, long seed) {
         try {
-            new Storm(seed).run();
+            storm.run();
             return Optional.empty();
         } catch (RuntimeException | AssertionError e) {
             return Optional.of(new AssertionError("seed " + seed + " failed", e));

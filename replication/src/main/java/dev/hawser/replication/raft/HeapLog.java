@@ -64,6 +64,11 @@ public final class HeapLog {
         }
     }
 
+    /** Moves the snapshot mark to this entry without dropping any. The library then skips the snapshot that was due here. */
+    void forestallSnapshot(CheckpointHeader at) {
+        log.setSnapshot(Model.snapshot(at), ports.trimmedIndex());
+    }
+
     /** Drops what a durable checkpoint covers, but for a trail from which a follower that lags a little can go on. */
     public void trim(CheckpointHeader checkpoint, long trailBytes, int trailEntries) {
         long upTo = checkpoint.last().index();

@@ -21,6 +21,9 @@ import java.util.function.LongSupplier;
 
 /** Sets up the library's nodes. */
 final class Nodes {
+    /** The library takes a snapshot of its own at every index that is a multiple of this. */
+    static final int SNAPSHOT_INTERVAL = Integer.MAX_VALUE;
+
     private static final int MAX_ENTRIES_PER_APPEND = 1024;
     private static final int LOYALTY_SECONDS = 1;
 
@@ -74,14 +77,15 @@ final class Nodes {
     /**
      * The library trims its log at fixed intervals, whether or not a checkpoint is durable, and allocates a ring of
      * about the interval plus the limit on pending entries. We want the longest interval and a small ring, and get both
-     * by choosing the limit so that the sum wraps around. The one trim in 2^31 entries costs at most an early checkpoint.
+     * by choosing the limit so that the sum wraps around. {@link HeapLog#forestallSnapshot} does the rest.
      */
     private static RaftConfig config(int capacity) {
-        int interval = Integer.MAX_VALUE;
-        int pendingLimit = capacity - RaftLog.getLogCapacity(interval, 0);
-        invariant(RaftLog.getLogCapacity(interval, pendingLimit) == capacity, "the ring has the size asked for");
+
+        int pendingLimit = capacity - RaftLog.getLogCapacity(SNAPSHOT_INTERVAL, 0);
+        invariant(
+                RaftLog.getLogCapacity(SNAPSHOT_INTERVAL, pendingLimit) == capacity, "the ring has the size asked for");
         return RaftConfig.newBuilder()
-                .setCommitCountToTakeSnapshot(interval)
+                .setCommitCountToTakeSnapshot(SNAPSHOT_INTERVAL)
                 .setMaxPendingLogEntryCount(pendingLimit)
                 .setAppendEntriesRequestBatchSize(MAX_ENTRIES_PER_APPEND)
                 .setLeaderHeartbeatPeriodSecs(LOYALTY_SECONDS)

@@ -90,7 +90,7 @@ final class Ports implements RaftNodeExecutor, Transport, StateMachine, Internal
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunks) {
-        // The library's own snapshots only trim the heap; see Nodes.
+        // Never called; see Nodes.SNAPSHOT_INTERVAL.
     }
 
     @Override

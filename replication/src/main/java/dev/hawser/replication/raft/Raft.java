@@ -73,7 +73,7 @@ public final class Raft {
             Consumer<Entry> onCommitted) {
         group = base.group();
         members = base.members();
-        ports = new Ports(disk, base.last().index(), index -> onCommitted.accept(log().entryAt(index)));
+        ports = new Ports(disk, base.last().index(), index -> onCommitted.accept(committed(index)));
         int capacity = 2 * settings.checkpointEntries() + entries.size();
         node = Nodes.build(
                 self,
@@ -258,6 +258,14 @@ public final class Raft {
                 sender.sendCheckpoint(sent.to(), request.getFlowControlSequenceNumber());
             }
         }
+    }
+
+    private Entry committed(long index) {
+        Entry entry = log.entryAt(index);
+        if (index % Nodes.SNAPSHOT_INTERVAL == 0) {
+            log.forestallSnapshot(new CheckpointHeader(group, entry.position(), 0, members()));
+        }
+        return entry;
     }
 
     private static Message.Append translate(AppendEntriesRequest request, long maxBytes) {

@@ -74,6 +74,12 @@ final class Checkpointer {
         }
     }
 
+    /** Returns the newest checkpoint if the log is full although the machine's state is still that checkpoint's. */
+    @Nullable
+    StoredCheckpoint stuckAt() {
+        return log.room() == 0 && applier.checkpointIndex() == newest.index() ? newest : null;
+    }
+
     /** Lets go of old segments: by a checkpoint, or by writing the entries again if that is cheaper or the only way. */
     void unpinLog() {
         if (state != State.IDLE) {

@@ -101,9 +101,7 @@ final class Election {
         int term = isPoll ? envelope.term() + 1 : envelope.term();
         // The library repeats a vote without looking at the log again, but a candidate may since have lost its own.
         boolean termIsOpen = term > raft.term()
-                || (term == raft.term()
-                        && !envelope.rejoining()
-                        && context.log.state().votedFor() == 0);
+                || (term == raft.term() && context.log.state().votedFor() == 0);
         if (!termIsOpen || !mayBack(request.last())) {
             context.send(candidate, new Message.Vote(request.round(), false));
         } else if (isPoll) {

@@ -113,10 +113,8 @@ final class Follower {
             return;
         }
         // An answer without progress means that its log is full. The resend timer then sets the pace.
-        boolean isProbe = flight.lastIndex() == flight.afterIndex();
-        if (ackedIndex > flight.afterIndex()
-                ? ack.sequence() == flight.sequence() || ackedIndex >= flight.lastIndex()
-                : isProbe && ackedIndex == flight.afterIndex()) {
+        boolean tookSome = ack.sequence() == flight.sequence() && ackedIndex > flight.afterIndex();
+        if (tookSome || ackedIndex >= flight.lastIndex()) {
             flight = null;
             resends = 0;
             raft.sendAfter(server, ackedIndex);

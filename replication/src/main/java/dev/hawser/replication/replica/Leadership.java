@@ -18,6 +18,7 @@ final class Leadership implements Raft.Sender {
     private static final long COMMIT_NOTICE_MICROS = 2_000;
 
     private static final int APPEND_ENTRY_SIZES = 4;
+    private static final int STUCK_DISK_TIMEOUTS = 5;
 
     private final Context context;
     private final Raft raft;
@@ -28,6 +29,10 @@ final class Leadership implements Raft.Sender {
     private final Map<Integer, Follower> followers = new TreeMap<>();
     private long writtenIndex;
     private long syncedIndex;
+
+    /** When the disk last made progress, or had nothing to do. */
+    private long syncedAtMicros;
+
     private boolean noticePlanned;
     private int successor;
     private boolean successorAsked;
@@ -120,6 +125,11 @@ final class Leadership implements Raft.Sender {
         if (context.awakeMicros() >= handoverEndMicros) {
             successor = 0;
         }
+        if (context.awakeMicros() - syncedAtMicros > STUCK_DISK_TIMEOUTS * context.settings.electionTimeoutMicros()
+                && raft.commitIndex() > syncedIndex) {
+            // The followers commit without this server's disk only until the window is full.
+            raft.members().voters().forEach(this::handOver);
+        }
     }
 
     /** Appends, sends and writes what the step has made ready. The leader's fsync runs beside its followers'. */
@@ -133,6 +143,7 @@ final class Leadership implements Raft.Sender {
         drain();
         Position last = raft.log().last();
         if (last.index() > writtenIndex) {
+            syncedAtMicros = writtenIndex == syncedIndex ? context.awakeMicros() : syncedAtMicros;
             writtenIndex = last.index();
             context.whenSynced(() -> onSynced(last.index()));
         }
@@ -162,6 +173,7 @@ final class Leadership implements Raft.Sender {
     private void onSynced(long index) {
         if (!ended) {
             syncedIndex = index;
+            syncedAtMicros = context.awakeMicros();
             commit();
         }
     }

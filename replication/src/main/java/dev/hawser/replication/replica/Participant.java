@@ -69,12 +69,22 @@ final class Participant {
                 || position.equals(raft.log().positionAt(position.index()));
     }
 
+    /** See {@link Checkpointer#stuckAt}. */
+    @Nullable
+    StoredCheckpoint stuckAt() {
+        return applier.index() == raft.commitIndex() ? checkpointer.stuckAt() : null;
+    }
+
+    List<Entry> entriesAfter(long index) {
+        return raft.log().entriesAfter(index);
+    }
+
     void adopt(StoredCheckpoint checkpoint) {
         checkpointer.adopt(checkpoint);
         following.answerOffer(following);
     }
 
-    /** Takes over from the participant that asked for the checkpoint that this one starts from. */
+    /** Takes over from the retired participant. */
     void succeed(Participant earlier) {
         election.waitForLeader();
         following.answerOffer(earlier.following);
@@ -140,6 +150,9 @@ final class Participant {
         applier.applySome();
         if (context.isRejoining() && applier.index() >= readmitIndex) {
             context.readmit();
+            if (leadership == null && raft.leader() != 0) {
+                context.send(raft.leader(), new Message.Alive());
+            }
         }
         if (!context.isStopped()) {
             checkpointer.writeIfDue();

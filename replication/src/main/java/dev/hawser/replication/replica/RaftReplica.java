@@ -161,6 +161,16 @@ final class RaftReplica implements Replica {
             stop();
         } else if (participant != null) {
             participant.tick();
+            makeRoom(participant);
+        }
+    }
+
+    /** A log that is full of entries not known to be committed can be neither trimmed nor committed, so it must grow. */
+    private void makeRoom(Participant current) {
+        StoredCheckpoint checkpoint = current.stuckAt();
+        if (checkpoint != null) {
+            current.retire();
+            participate(checkpoint, current.entriesAfter(checkpoint.index())).succeed(current);
         }
     }
 

@@ -167,6 +167,9 @@ public final class Cluster {
                                 node.isUp() ? node.replica(group).status() : "down"));
             }
         }
+        List<Network.Packet> packets = network.watch();
+        runMillis(400);
+        packets.stream().limit(12).forEach(packet -> text.append("\n").append(packet));
         return text.toString();
     }
 }

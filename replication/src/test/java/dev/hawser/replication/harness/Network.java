@@ -31,6 +31,11 @@ public final class Network {
             return Envelope.decode(bytes).message();
         }
 
+        @Override
+        public String toString() {
+            return from + " to " + to() + " in group " + mailbox.number() + ": " + Envelope.decode(bytes);
+        }
+
         public boolean touches(int server) {
             return from == server || to() == server;
         }

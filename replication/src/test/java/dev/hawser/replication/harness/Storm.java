@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * One seeded run of random faults under load, followed by healing and a demand for progress. {@link History} checks
@@ -21,7 +22,10 @@ import java.util.TreeSet;
  */
 public final class Storm {
     private static final int FAULTS = 40;
+    private static final int KINDS = 18;
 
+    private final List<Integer> kinds =
+            new ArrayList<>(IntStream.range(0, KINDS).boxed().toList());
     private final Cluster cluster;
     private final Random random;
     private final int replicas;
@@ -29,18 +33,27 @@ public final class Storm {
     private final Set<Integer> forgetful = new TreeSet<>();
     private final Map<Integer, List<Integer>> wantedVoters = new TreeMap<>();
     private final boolean moves;
-    private final boolean losesDisks;
+
     private boolean loaded = true;
 
     public Storm(long seed) {
         random = new Random(new SplittableRandom(seed).split().nextLong());
         replicas = List.of(1, 3, 3, 3, 5, 5).get(random.nextInt(6));
         moves = random.nextInt(3) == 0;
-        losesDisks = replicas > 1;
+
         var settings = ReplicationSettings.tiny()
                 .withSizes(1024 << random.nextInt(4), 128 << random.nextInt(4))
                 .withCheckpointsAfter(2048L << random.nextInt(6), 40 << random.nextInt(4));
         cluster = new Cluster(seed, replicas + (moves ? 2 : 0), replicas, 1 + random.nextInt(2), settings);
+    }
+
+    /** Keeps to a few kinds of fault, and so reaches states that the other kinds would keep interrupting. */
+    public Storm focused() {
+        kinds.add(KINDS);
+        Collections.shuffle(kinds, random);
+        kinds.subList(3 + random.nextInt(6), kinds.size()).clear();
+        kinds.add(KINDS - 1);
+        return this;
     }
 
     /** Returns a summary that differs if two runs did. */
@@ -85,7 +98,7 @@ public final class Storm {
     private void strike(Node node) {
         int group = random.nextInt(cluster.groups());
         int other = 1 + random.nextInt(cluster.nodes().size());
-        switch (random.nextInt(18)) {
+        switch (kinds.get(random.nextInt(kinds.size()))) {
             case 0 -> node.crash();
             case 1 -> node.restart();
             case 2 -> cluster.leader(group).ifPresent(Node::restart);
@@ -106,6 +119,7 @@ public final class Storm {
             case 14 -> move(group);
             case 15 ->
                 cluster.nodes().stream().filter(any -> random.nextInt(4) > 0).forEach(Node::restart);
+            case KINDS -> discardLeavers(group);
             default -> heal();
         }
         cluster.nodes().stream()
@@ -128,17 +142,34 @@ public final class Storm {
         }
     }
 
+    /** Does what a server does once a move is complete, while the next move may bring it back. */
+    private void discardLeavers(int group) {
+        List<Integer> wanted = wantedVoters.getOrDefault(group, cluster.founders(group));
+        cluster.leader(group)
+                .map(leader -> leader.replica(group).status())
+                .filter(status -> status.appliedIndex() > 0
+                        && status.learners().isEmpty()
+                        && new TreeSet<>(status.voters()).equals(new TreeSet<>(wanted)))
+                .ifPresent(status -> cluster.nodes().stream()
+                        .filter(node -> node.isUp() && !wanted.contains(node.id()))
+                        .forEach(node -> node.discardAndStartAfresh(group)));
+        move(group);
+    }
+
     private void loseDisk(Node node) {
         forgetful.removeIf(server -> hasRejoined(cluster.node(server)));
         forgetful.remove(node.id());
-        if (!losesDisks || forgetful.size() >= replicas / 2) {
+        if (forgetful.size() >= replicas / 2) {
             return;
         }
         forgetful.add(node.id());
         List<String> files = node.disk().namesLike("wal-\\d+|.*checkpoint");
         if (random.nextInt(3) == 0 && !files.isEmpty()) {
             String name = files.get(random.nextInt(files.size()));
-            node.disk().flipBit(name, random.nextInt(node.disk().get(name).length));
+            int size = node.disk().get(name).length;
+            if (size > 0) {
+                node.disk().flipBit(name, random.nextInt(size));
+            }
             node.restart();
         } else {
             MemoryDisk backup = backups.get(node.id());

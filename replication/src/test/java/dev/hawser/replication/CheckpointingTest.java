@@ -1,0 +1,85 @@
+package dev.hawser.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.harness.Cluster;
+import dev.hawser.replication.harness.MemoryDisk;
+import dev.hawser.replication.harness.Network;
+import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.message.Message;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CheckpointingTest {
+    private static final String CHECKPOINTS = ".*\\.checkpoint";
+
+    @Test
+    void theDiskStaysSmallWhileOneGroupIsBusyAndAnotherIsQuiet() {
+        var cluster = new Cluster(1, 3, 3, 2, ReplicationSettings.tiny()).start();
+
+        cluster.commit(0, 4_000, 500);
+
+        assertThat(cluster.node(1).disk().sizeBytes()).isLessThan(400_000);
+        cluster.nodes().forEach(Node::restart);
+        cluster.commit(1, 1, 20);
+    }
+
+    @Test
+    void theDiskStaysSmallWhileAnotherGroupHasNoMajority() {
+        var cluster = new Cluster(1, 3, 3, 2, ReplicationSettings.tiny()).start();
+        cluster.network().drop(packet -> packet.mailbox().number() == 1);
+        cluster.leader(1).orElseThrow().propose(1, 20);
+
+        cluster.commit(0, 4_000, 500);
+
+        assertThat(cluster.nodes()).allMatch(node -> node.disk().sizeBytes() < 400_000);
+        cluster.network().heal();
+        cluster.nodes().forEach(Node::restart);
+        cluster.commit(1, 1, 20);
+    }
+
+    @Test
+    void aSlowCheckpointHoldsUpNoCommitAndTheLogIsKeptUntilItIsDurable() {
+        var sole = Cluster.of(1);
+        sole.node(1).backgroundLoop().delayEachTask(Micros.ofSeconds(1));
+        sole.commit(100);
+        sole.runMillis(1_500);
+
+        long startMicros = sole.scheduler().nowMicros();
+        sole.commit(50);
+        assertThat(sole.scheduler().nowMicros() - startMicros).isLessThan(Micros.ofMillis(100));
+        assertThat(sole.node(1).disk().namesLike(CHECKPOINTS)).isEmpty();
+        sole.node(1).restart();
+
+        assertThat(sole.awaitLeader().ledger().count()).isEqualTo(151);
+    }
+
+    @Test
+    void aWipedReplicaHoldsTheLeadersCheckpointDurablyBeforeItAcknowledges() {
+        var cluster = Cluster.of(3);
+        cluster.commit(500);
+        cluster.node(3).restartWith(new MemoryDisk());
+        cluster.node(3).backgroundLoop().delayEachTask(Micros.ofMillis(50));
+
+        List<Network.Packet> acks =
+                cluster.network().capture(packet -> packet.from() == 3 && packet.message() instanceof Message.Ack);
+        cluster.await("an acknowledgement", () -> !acks.isEmpty());
+
+        assertThat(cluster.node(3).disk().copy().namesLike(CHECKPOINTS)).hasSize(1);
+        assertThat(cluster.node(3).ledger().installs()).isEqualTo(1);
+    }
+
+    @Test
+    void aLeaderWhoseCheckpointHasRottedWritesAnotherForItsFollower() {
+        var cluster = Cluster.of(3);
+        cluster.commit(500);
+        cluster.runMillis(100);
+        MemoryDisk disk = cluster.node(1).disk();
+        disk.flipBit(disk.namesLike(CHECKPOINTS).get(0), 1_000);
+
+        cluster.node(3).restartWith(new MemoryDisk());
+
+        cluster.awaitCaughtUp(3);
+    }
+}

@@ -1,0 +1,181 @@
+package dev.hawser.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.replication.harness.Cluster;
+import dev.hawser.replication.harness.MemoryDisk;
+import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.replication.world.FileDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disks that tear, rot and fail. */
+class DamageTest {
+    private static final String SEGMENTS = "wal-\\d+";
+    private static final String SET_ASIDE = ".*\\.damaged";
+
+    @Test
+    void aTornLastFrameIsDroppedWithoutComplaint() {
+        var sole = Cluster.of(1);
+        sole.commit(5);
+        Node node = sole.node(1);
+        String segment = newestSegment(node);
+        int end = endOfFrames(node.disk().get(segment));
+        node.disk().cutPowerAfter(1, () -> {
+            byte[] torn = node.disk().get(segment);
+            node.crash();
+            Arrays.fill(torn, end + 50, end + 100, (byte) 0);
+            node.disk().put(segment, torn);
+        });
+        node.propose(0, 300);
+        sole.await("the power cut", () -> !node.isUp());
+
+        node.start();
+
+        assertThat(sole.awaitLeader().ledger().count()).isEqualTo(6);
+        assertThat(node.disk().namesLike(SET_ASIDE)).isEmpty();
+    }
+
+    @Test
+    void aDamagedLogIsSetAsideAndRebuiltFromThePeers() {
+        var cluster = Cluster.of(3);
+        cluster.commit(30);
+        Node node = cluster.node(3);
+        node.disk().flipBit(newestSegment(node), 200);
+
+        node.restart();
+        cluster.awaitCaughtUp(3);
+
+        assertThat(node.disk().namesLike(SET_ASIDE)).isNotEmpty();
+    }
+
+    @Test
+    void aSoleReplicaRefusesToStartIfEvenItsLastCommitIsDamagedAndChangesNothing() {
+        var sole = Cluster.of(1);
+        Node node = sole.node(1);
+        String segment = newestSegment(node);
+        int end = endOfFrames(node.disk().get(segment));
+        sole.commit(0, 1, 300);
+        sole.runMillis(600);
+        node.disk().flipBit(segment, end + 200);
+
+        assertThatThrownBy(node::restart).hasMessageContaining("has no other replica");
+
+        node.disk().flipBit(segment, end + 200);
+        node.start();
+        assertThat(sole.awaitLeader().ledger().count()).isEqualTo(2);
+    }
+
+    @Test
+    void aMissingSegmentIsDamage() throws IOException {
+        var sole = Cluster.of(1);
+        sole.node(1).backgroundLoop().kill();
+        sole.commit(0, 60, 400);
+        MemoryDisk disk = sole.node(1).disk();
+        disk.delete(disk.namesLike(SEGMENTS).get(1));
+        disk.syncFolder();
+
+        assertThatThrownBy(sole.node(1)::restart).hasMessageContaining("damaged");
+    }
+
+    @Test
+    void aDamagedCheckpointIsSetAsideAndRebuiltFromThePeers() {
+        var cluster = Cluster.of(3);
+        Node node = damageCheckpoint(cluster, 3);
+
+        cluster.awaitCaughtUp(3);
+
+        assertThat(node.disk().namesLike(SET_ASIDE)).hasSize(1);
+    }
+
+    @Test
+    void aSoleReplicaWithADamagedCheckpointStopsAndKeepsIt() {
+        var sole = Cluster.of(1);
+        Node node = damageCheckpoint(sole, 1);
+
+        sole.runMillis(1_000);
+
+        assertThat(node.status().role()).isEqualTo(Role.STOPPED);
+        assertThat(node.diskFailures()).singleElement().asString().contains("no other replica");
+        assertThat(node.disk().namesLike(".*\\.checkpoint")).hasSize(1);
+    }
+
+    @Test
+    void aFullDiskStopsItsReplicaAndTheGroupGoesOn() {
+        var cluster = Cluster.of(3);
+        Node leader = cluster.node(1);
+        leader.disk().setFailing(true);
+
+        cluster.commit(200);
+
+        assertThat(leader.status().role()).isEqualTo(Role.STOPPED);
+        assertThat(leader.diskFailures()).hasSize(1);
+        leader.disk().setFailing(false);
+        leader.restart();
+        cluster.awaitCaughtUp(1);
+    }
+
+    @Test
+    void aClosedHostStopsItsReplicas() {
+        var sole = Cluster.of(1);
+
+        CompletableFuture<Void> closed = sole.node(1).host().close();
+        sole.await("the close", closed::isDone);
+
+        assertThat(closed).isCompleted();
+        assertThat(sole.node(1).status().role()).isEqualTo(Role.STOPPED);
+        assertThat(sole.node(1).ledger().isLeading()).isFalse();
+    }
+
+    @Test
+    void aDataFolderServesOneServerAtATime(@TempDir Path folder) throws IOException {
+        byte[] written = new byte[3 << 20];
+        new Random(1).nextBytes(written);
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("first")) {
+            file.write(5, ByteBuffer.wrap(written));
+            disk.rename("first", "second");
+            assertThatThrownBy(() -> FileDisk.lock(folder)).hasMessageContaining("in use by another Hawser server");
+        }
+
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("second")) {
+            byte[] read = new byte[written.length];
+            file.read(5, ByteBuffer.wrap(read));
+            assertThat(read).isEqualTo(written);
+            assertThat(disk.list()).containsExactly("second");
+        }
+    }
+
+    private static Node damageCheckpoint(Cluster cluster, int server) {
+        cluster.commit(300);
+        cluster.runMillis(100);
+        Node node = cluster.node(server);
+        node.disk().flipBit(node.disk().namesLike(".*\\.checkpoint").get(0), 1_000);
+        node.restart();
+        return node;
+    }
+
+    private static String newestSegment(Node node) {
+        return Collections.max(node.disk().namesLike(SEGMENTS));
+    }
+
+    /** Returns about where the frames of a zero-filled segment end. */
+    private static int endOfFrames(byte[] segment) {
+        int end = segment.length;
+        while (segment[end - 1] == 0) {
+            end--;
+        }
+        return end;
+    }
+}

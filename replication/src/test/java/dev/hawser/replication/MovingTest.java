@@ -1,0 +1,90 @@
+package dev.hawser.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.replication.harness.Cluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MovingTest {
+    private final Cluster cluster = new Cluster(1, 6, 3, 1, ReplicationSettings.tiny()).start();
+
+    @Test
+    void aDeadServerIsReplacedByANewcomerThatCatchesUpFirst() {
+        cluster.commit(300);
+        cluster.node(3).crash();
+
+        cluster.moveTo(0, List.of(1, 2, 4));
+        cluster.node(1).crash();
+
+        cluster.commit(1);
+        cluster.awaitCaughtUp(4);
+    }
+
+    @Test
+    void aNewcomerThatDoesNotAnswerGetsNoVote() {
+        cluster.node(4).crash();
+
+        for (int i = 0; i < 50; i++) {
+            cluster.node(1).replica().moveTowards(List.of(1, 2, 4));
+            cluster.commit(1);
+        }
+
+        assertThat(cluster.node(1).status().voters()).containsExactly(1, 2, 3);
+        assertThat(cluster.node(1).status().learners()).containsExactly(4);
+    }
+
+    @Test
+    void fourVotersCommitOnThreeAndNotOnTwo() {
+        cluster.moveTo(0, List.of(1, 2, 3, 4));
+        cluster.network().isolate(3);
+        cluster.commit(1);
+        cluster.network().isolate(4);
+
+        cluster.node(1).propose(0, 20);
+        cluster.runMillis(500);
+
+        assertThat(cluster.committed()).isEqualTo(2);
+    }
+
+    @Test
+    void aGroupMovesAwayFromItsLeaderAndFoundersAndBackAgain() {
+        cluster.moveTo(0, List.of(4, 5, 6));
+        cluster.commit(5);
+        cluster.node(1).discardAndStartAfresh(0);
+
+        cluster.moveTo(0, List.of(1, 2, 3));
+        List.of(4, 5, 6).forEach(server -> cluster.node(server).crash());
+
+        cluster.commit(1);
+        cluster.awaitCaughtUp(1);
+    }
+
+    @Test
+    void serversThatLeftCannotReviveTheGroupAsItOnceWas() {
+        cluster.network().isolate(1);
+        cluster.await("a new leader", () -> cluster.node(2).ledger().isLeading());
+        cluster.moveTo(0, List.of(4, 5, 6));
+        cluster.commit(5);
+
+        cluster.node(2).discardAndStartAfresh(0);
+        cluster.node(3).discardAndStartAfresh(0);
+        cluster.network().heal();
+        cluster.runMillis(5_000);
+
+        assertThat(cluster.node(1).status().leader()).isZero();
+    }
+
+    @Test
+    void aDiscardedGroupLeavesNoCheckpointAndIsNotFoundOnTheDisk() {
+        cluster.commit(300);
+        cluster.moveTo(0, List.of(1, 2, 4));
+
+        cluster.node(3).replica().discard();
+        cluster.runMillis(100);
+        assertThat(cluster.node(3).disk().namesLike("group.*")).isEmpty();
+        cluster.node(3).restart();
+
+        assertThat(cluster.node(3).host().groupsOnDisk()).isEmpty();
+    }
+}
