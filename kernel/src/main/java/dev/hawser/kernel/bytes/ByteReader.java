@@ -14,6 +14,7 @@ public final class ByteReader {
     private final byte[] array;
     private final int end;
     private int position;
+    private long itemsAllowed = Long.MAX_VALUE;
 
     public ByteReader(byte[] array) {
         this(array, 0, array.length);
@@ -23,6 +24,12 @@ public final class ByteReader {
         this.array = array;
         this.position = offset;
         this.end = offset + length;
+    }
+
+    /** Limits the items of all lists still to be read. An item of two bytes can take fifty once it is decoded. */
+    public ByteReader limitItems(int count) {
+        itemsAllowed = count;
+        return this;
     }
 
     public boolean hasMore() {
@@ -98,6 +105,8 @@ public final class ByteReader {
             return List.of();
         }
         require(count <= end - position, "a list is longer than its message");
+        itemsAllowed -= count;
+        require(itemsAllowed >= 0, "the lists have too many items");
         List<T> items = new ArrayList<>(Math.min(count, 1024));
         for (int i = 0; i < count; i++) {
             items.add(readItem.apply(this));

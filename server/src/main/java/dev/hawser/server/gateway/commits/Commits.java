@@ -24,7 +24,6 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,8 +94,8 @@ public final class Commits {
         }
         long rank = Ranks.admit(attempt.rank(), routes.clock().now());
         List<Request> requests = requests(attempt, rank, bytes, partsByGroup);
-        Set<Integer> validating = attempt.writesNothing() ? Collections.emptySet() : partsByGroup.keySet();
-        var flight = new InFlight(id, rank, bytes, from, requests, turns.spend(caller, attempt.id(), validating));
+        var flight = new InFlight(
+                attempt, rank, bytes, from, requests, turns.spend(caller, attempt.id(), partsByGroup.keySet()));
         inFlight.put(id, flight);
         sendIfAllAreLed(flight);
     }
@@ -177,8 +176,10 @@ public final class Commits {
         forget(flight);
         counts.committed++;
         flight.from.caller().send(new Committed(flight.id.id(), flight.id.number(), flight.tally.time()));
-        // A read-only attempt commits at its snapshot, a time that is the process's own and already in its view.
-        flight.from.caller().hurry(Math.min(flight.tally.time(), routes.clock().now()));
+        // A read-only attempt commits at its snapshot, a time that is the process's own and must go no further.
+        if (flight.writes) {
+            flight.from.caller().hurry(flight.tally.time());
+        }
     }
 
     private void deny(InFlight flight) {

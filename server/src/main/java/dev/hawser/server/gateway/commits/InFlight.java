@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
@@ -16,6 +17,7 @@ final class InFlight {
     private static final int SLOWEST_BYTES_PER_MICRO = 8;
 
     final AttemptId id;
+    final boolean writes;
     final long rank;
     final int bytes;
     final Committer from;
@@ -31,8 +33,9 @@ final class InFlight {
     /** When to stop waiting for a better reason for its denial. */
     long denyAtMicros = Long.MAX_VALUE;
 
-    InFlight(AttemptId id, long rank, int bytes, Committer from, List<Request> requests, Runnable afterVerdict) {
-        this.id = id;
+    InFlight(Attempt attempt, long rank, int bytes, Committer from, List<Request> requests, Runnable afterVerdict) {
+        this.id = AttemptId.of(attempt);
+        this.writes = !attempt.writesNothing();
         this.rank = rank;
         this.bytes = bytes;
         this.from = from;

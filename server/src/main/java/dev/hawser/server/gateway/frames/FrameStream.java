@@ -207,7 +207,7 @@ public final class FrameStream {
             return null;
         }
         if (capture.highest() < capture.lowest()) {
-            open.want(routes, capture.lowest());
+            open.wantIfPast(routes, capture.lowest());
             return null;
         }
         // Without shares any time is a true view, but one that a server has not named could hold up the next open.

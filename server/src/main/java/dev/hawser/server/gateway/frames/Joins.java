@@ -85,8 +85,8 @@ final class Joins {
             outlet.send(new Opened(join.request, join.ids));
             return true;
         }
-        join.shares.want(routes, needed);
-        open.want(routes, needed);
+        join.shares.wantIfPast(routes, needed);
+        open.wantIfPast(routes, needed);
         if (!join.chasing && lacksOnlyTime(join)) {
             join.chasing = true;
             join.chasingSinceMicros = routes.loop().nowMicros();

@@ -115,6 +115,13 @@ final class ShareSet {
         }
     }
 
+    /** Wants a time that may be the view that the process came with. One that no clock here has reached is waited for. */
+    void wantIfPast(Routes routes, long time) {
+        if (time <= routes.clock().now()) {
+            want(routes, time);
+        }
+    }
+
     @Nullable
     GroupProgress unreachableGroup() {
         return Arrays.stream(groups()).filter(Routes::isUnreachable).findFirst().orElse(null);

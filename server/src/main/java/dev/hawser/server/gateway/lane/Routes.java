@@ -59,15 +59,15 @@ public final class Routes {
         leaders.send(courier, group, message);
     }
 
-    /** Has a quiet group close the time. A time that this server's clock has not reached is simply waited for. */
+    /** Has a quiet group close the time, which must be a server's and never a process's. */
     public void want(GroupProgress group, long time) {
         if (group.closed() >= time) {
             return;
         }
         // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
-        long now = clock.now();
-        if (time <= now && group.claimWant(time, now)) {
-            send(group.group(), new ToGroup.Want(now));
+        long asked = Math.max(time, clock.now());
+        if (group.claimWant(time, asked)) {
+            send(group.group(), new ToGroup.Want(asked));
         }
     }
 

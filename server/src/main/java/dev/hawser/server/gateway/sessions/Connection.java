@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** One link from a process: it checks the hello, then hands requests to a session, and ends when either side fails. */
 final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int MAX_ITEMS_PER_PACKET = 2_000_000;
     private static final long HELLO_PATIENCE_MICROS = Micros.ofSeconds(5);
 
     private final long number;
@@ -59,7 +60,7 @@ final class Connection implements Link.Listener {
     public void onMessage(byte[] bytes) {
         silenceMicros = 0;
         try {
-            for (var in = new ByteReader(bytes); in.hasMore() && !closed; ) {
+            for (var in = new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET); in.hasMore() && !closed; ) {
                 int start = in.position();
                 ToGateway message = ToGateway.read(in);
                 take(message, in.position() - start - 1);
