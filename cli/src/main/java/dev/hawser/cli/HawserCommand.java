@@ -6,6 +6,7 @@ import dev.hawser.bench.DemoCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
+import dev.hawser.simulation.SimulateCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             ResolveCommand.class,
             BenchCommand.class,
             DemoCommand.class,
+            SimulateCommand.class,
         })
 public final class HawserCommand {
     private HawserCommand() {}

@@ -1,0 +1,114 @@
+package dev.hawser.simulation;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.acts.CutOff;
+import dev.hawser.simulation.acts.GroupOutage;
+import dev.hawser.simulation.acts.Recovery;
+import dev.hawser.simulation.acts.Stage;
+import dev.hawser.simulation.acts.Storm;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import dev.hawser.simulation.faults.Nemesis;
+import dev.hawser.simulation.workload.Crowd;
+import dev.hawser.simulation.workload.Mix;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Timeline;
+import dev.hawser.simulation.world.Violation;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The run of one seed. A random cluster serves random applications through random faults. Then the faults are healed,
+ * and it must recover. Most runs go on to one more act with time limits of its own. Last, both oracles judge it all.
+ */
+public final class Simulation {
+    private final long seed;
+    private final Dice dice;
+    private final Timeline timeline;
+    private final boolean tracesMessages;
+    private long commits;
+    private long faults;
+
+    private Simulation(long seed, @Nullable Consumer<String> trace, boolean tracesMessages) {
+        this.seed = seed;
+        this.dice = new Dice(seed);
+        this.timeline = new Timeline(trace);
+        this.tracesMessages = tracesMessages;
+    }
+
+    public static Verdict run(long seed) {
+        return new Simulation(seed, null, false).verdict();
+    }
+
+    /** Runs exactly as {@link #run} does, and tells of every fault and transaction, and if asked, of every message. */
+    public static Verdict replay(long seed, Consumer<String> trace, boolean tracesMessages) {
+        return new Simulation(seed, trace, tracesMessages).verdict();
+    }
+
+    private Verdict verdict() {
+        Violation violation = null;
+        try {
+            play();
+        } catch (Violation found) {
+            violation = found;
+        } catch (RuntimeException | AssertionError failure) {
+            violation = new Violation(failure.toString(), failure);
+        }
+        return new Verdict(
+                seed, violation, timeline.fingerprint(), timeline.nowMicros(), timeline.eventCount(), commits, faults);
+    }
+
+    private void play() {
+        Shape shape = Shape.draw(dice.fork());
+        timeline.note(shape::toString);
+        var cluster = new SimulatedCluster(shape, dice.fork(), timeline);
+        if (tracesMessages) {
+            Wiretap.traceMessages(cluster);
+        }
+        Stage stage = Stage.set(cluster, shape.groups() + dice.between(0, 2), dice.fork());
+        try {
+            playTurmoil(stage);
+            playLastAct(stage);
+        } finally {
+            // A wrong answer explains more than the stall or the crash that it led to, so it takes their place.
+            commits = stage.audit().judge().committed();
+        }
+    }
+
+    private void playTurmoil(Stage stage) {
+        Mix mix = Mix.draw(dice, stage.shares());
+        timeline.note(() -> "act: turmoil, with " + mix);
+        var crowd = new Crowd(stage.cluster(), stage.audit(), mix, dice.fork());
+        for (int left = dice.between(2, 5); left > 0; left--) {
+            crowd.add();
+        }
+        var nemesis = new Nemesis(stage.cluster(), crowd, dice.fork());
+        timeline.runFor(dice.scaled(Micros.ofSeconds(2), Micros.ofSeconds(8)));
+        nemesis.heal();
+        faults = nemesis.strikes();
+        crowd.stop();
+        new Recovery(stage).play(crowd.clients());
+        crowd.clients().forEach(client -> client.hawser().close());
+    }
+
+    private void playLastAct(Stage stage) {
+        switch (dice.between(0, 7)) {
+            case 0, 1 -> new Storm(stage).play();
+            case 2 -> new GroupOutage(stage).play();
+            case 3 -> new CutOff(stage).play();
+            case 4 -> playBlackout(stage);
+            default -> {}
+        }
+    }
+
+    /** Whatever is read after this comes from the disks, and from whichever replicas lead next. */
+    private void playBlackout(Stage stage) {
+        timeline.note(() -> "act: a blackout");
+        stage.cluster().servers().forEach(SimulatedServer::cutPower);
+        stage.cluster().servers().forEach(SimulatedServer::start);
+        new Recovery(stage).play(List.of());
+    }
+}

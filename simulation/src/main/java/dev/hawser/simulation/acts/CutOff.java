@@ -1,0 +1,68 @@
+package dev.hawser.simulation.acts;
+
+import dev.hawser.TransactionOptions;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.workload.Job;
+import dev.hawser.simulation.workload.Plan;
+import dev.hawser.simulation.world.Violation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * A process is cut off, or its gateway is. From two seconds later on it is never left wondering: its commits are
+ * refused, or go through another gateway. It reads on meanwhile, with an honest age.
+ */
+public final class CutOff {
+    private static final long NOTICE_MICROS = Micros.ofSeconds(2);
+    private static final Duration DEADLINE = Duration.ofMillis(500);
+
+    private final Stage stage;
+    private final SimulatedCluster cluster;
+
+    public CutOff(Stage stage) {
+        this.stage = stage;
+        this.cluster = stage.cluster();
+    }
+
+    public void play() {
+        SimulatedClient client = cluster.connect(stage.shares());
+        boolean behindGateway =
+                cluster.shape().gatewaysApart() > 0 && stage.dice().chance(0.5);
+        String host = behindGateway ? cluster.links().peerOf(client.name()).orElseThrow() : client.name();
+        Runnable mend = cut(host, other -> other.startsWith("server"));
+        stage.timeline().runFor(NOTICE_MICROS);
+
+        Plan plan = Plan.appending(stage.audit().lists().inUse(stage.shares()));
+        Job job = stage.audit().start(client, plan, TransactionOptions.DEFAULT.withDeadline(DEADLINE));
+        cluster.await(job.ended(), 2 * Micros.of(DEADLINE), job + " ends by its deadline");
+        boolean hasAnotherGateway = behindGateway && cluster.gateways().size() > 1;
+        Violation.require(
+                job.fate() == Fate.REFUSED || (hasAnotherGateway && job.fate() == Fate.COMMITTED),
+                () -> "two seconds after " + host + " was cut off, " + job + " ended as " + job.outcome());
+        if (hasAnotherGateway) {
+            cluster.await(
+                    () -> client.hawser().snapshot().age().toMillis() < 1_000,
+                    Stage.RECOVERY_MICROS,
+                    () -> client + " moves to a gateway that works");
+            stage.audit().commit(client, plan, Stage.RECOVERY_MICROS);
+        }
+        long askedNanos = stage.audit().nowNanos();
+        stage.audit().view(client, client.hawser().snapshot(), askedNanos, plan.appends(), List.of());
+        mend.run();
+        new Recovery(stage).play(List.of(client));
+    }
+
+    private Runnable cut(String host, Predicate<String> servers) {
+        String direction = stage.dice().pick(List.of("both ways", "outwards", "inwards"));
+        stage.timeline().note(() -> "act: " + host + " is cut off " + direction);
+        return switch (direction) {
+            case "outwards" -> cluster.network().cut(host::equals, servers);
+            case "inwards" -> cluster.network().cut(servers, host::equals);
+            default -> cluster.network().partition(host::equals, servers);
+        };
+    }
+}

@@ -1,0 +1,95 @@
+package dev.hawser.simulation.acts;
+
+import dev.hawser.Snapshot;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.checker.history.ListId;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.model.MapSubject;
+import dev.hawser.simulation.model.Operation;
+import dev.hawser.simulation.model.Subject;
+import dev.hawser.simulation.workload.Audit;
+import dev.hawser.simulation.workload.Job;
+import dev.hawser.simulation.workload.Plan;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** After the faults: every unknown resolves, nothing stays blocked, and all copies come to hold the same. */
+public final class Recovery {
+    private final Stage stage;
+    private final SimulatedCluster cluster;
+    private final Audit audit;
+
+    public Recovery(Stage stage) {
+        this.stage = stage;
+        this.cluster = stage.cluster();
+        this.audit = stage.audit();
+    }
+
+    /** Plays it from the moment at which all faults have been undone. The survivors are the processes still alive. */
+    public void play(List<SimulatedClient> survivors) {
+        cluster.awaitReady();
+        stage.timeline().note(() -> "act: recovery");
+        SimulatedClient auditor = cluster.newClient(0);
+        resolveAll(auditor);
+        cluster.await(
+                () -> inFlight().isEmpty(),
+                Stage.RECOVERY_MICROS,
+                () -> "these end, their deadlines being past: " + inFlight());
+        resolveAll(auditor);
+
+        cluster.await(auditor.open(stage.shares()), Stage.RECOVERY_MICROS, "a new process opens all shares");
+        Job last = audit.commit(auditor, touchEverything(), Stage.RECOVERY_MICROS);
+        audit.settle(auditor);
+        viewEverything(auditor);
+        for (SimulatedClient survivor : survivors) {
+            cluster.await(
+                    () -> survivor.openShares().isEmpty()
+                            || survivor.hawser().snapshot().time() >= last.time(),
+                    Stage.RECOVERY_MICROS,
+                    () -> survivor + " catches up with time " + last.time());
+            viewEverything(survivor);
+        }
+        auditor.hawser().close();
+    }
+
+    private void resolveAll(SimulatedClient auditor) {
+        List<Job> unresolved = audit.unresolved();
+        unresolved.forEach(job -> job.resolveFrom(auditor));
+        cluster.await(
+                () -> unresolved.stream().allMatch(job -> job.fate() != Fate.UNKNOWN),
+                Stage.RECOVERY_MICROS,
+                () -> "these resolve: "
+                        + unresolved.stream()
+                                .filter(job -> job.fate() == Fate.UNKNOWN)
+                                .toList());
+    }
+
+    private List<Job> inFlight() {
+        return audit.jobs().stream().filter(Job::isInFlight).toList();
+    }
+
+    /** Conflicts with any mark or turn that is left over, of a reader or of a writer. */
+    private Plan touchEverything() {
+        List<Operation<?>> operations = new ArrayList<>();
+        subjectsIn(stage.shares()).forEach(subject -> operations.add(subject.readAll()));
+        stage.shares().forEach(share -> operations.addAll(new MapSubject(share).incrementAll()));
+        List<ListId> inUse = audit.lists().inUse(stage.shares());
+        Set<ListId> lists = new LinkedHashSet<>(audit.lists().all(stage.shares()));
+        lists.addAll(inUse);
+        return new Plan(List.of(), List.copyOf(lists), operations);
+    }
+
+    private void viewEverything(SimulatedClient client) {
+        long askedNanos = audit.nowNanos();
+        Snapshot snapshot = client.hawser().snapshot();
+        List<String> shares = client.sharesIn(snapshot);
+        audit.view(client, snapshot, askedNanos, audit.lists().all(shares), subjectsIn(shares));
+    }
+
+    private static List<Subject<?>> subjectsIn(List<String> shares) {
+        return shares.stream().flatMap(share -> Subject.in(share).stream()).toList();
+    }
+}

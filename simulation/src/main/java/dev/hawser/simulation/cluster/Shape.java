@@ -1,0 +1,102 @@
+package dev.hawser.simulation.cluster;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.store.StoreSettings;
+import dev.hawser.simulation.world.Dice;
+
+/**
+ * The layout and settings of a cluster.
+ *
+ * @param gatewaysApart how many servers are only gateways; with none, every store is a gateway too
+ * @param congestedBytes how much may wait on a link before it is congested
+ * @param diskLagMicros the longest that a piece of disk work takes
+ */
+public record Shape(
+        int replicas,
+        int stores,
+        int gatewaysApart,
+        int groups,
+        int loops,
+        int latencyMicros,
+        int diskLagMicros,
+        int congestedBytes,
+        StoreSettings store,
+        GatewaySettings gateway,
+        ReplicationSettings replication) {
+
+    /** Returns a cluster with the shipped settings, but for small log files, and with one gateway apart. */
+    public static Shape plain(int replicas, int stores, int groups) {
+        return new Shape(
+                replicas,
+                stores,
+                1,
+                groups,
+                2,
+                500,
+                1_000,
+                1 << 20,
+                StoreSettings.DEFAULT,
+                GatewaySettings.DEFAULT,
+                ReplicationSettings.tiny());
+    }
+
+    /** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */
+    public static Shape draw(Dice dice) {
+        int replicas = dice.oneOf(1, 3, 3, 3, 3, 5);
+        return new Shape(
+                replicas,
+                replicas + (replicas == 5 ? 0 : dice.oneOf(0, 0, 1, 2)),
+                dice.oneOf(0, 0, 1, 2),
+                dice.oneOf(1, 2, 2, 2, 3, 3, 3, 4, 5, 6),
+                dice.between(1, 2),
+                (int) dice.scaled(200, 4_000),
+                (int) dice.scaled(200, 4_000),
+                (int) dice.scaled(200, 200_000),
+                drawStore(dice),
+                drawGateway(dice),
+                ReplicationSettings.defaults()
+                        .withSizes((int) dice.scaled(2_000, 32_000), (int) dice.scaled(256, 16_000))
+                        .withCheckpointsAfter(dice.scaled(4_000, 200_000), (int) dice.scaled(30, 1_000)));
+    }
+
+    /** Returns how many replicas of a group may be missing or damaged at once. */
+    public int minority() {
+        return (replicas - 1) / 2;
+    }
+
+    /** Tells whether outcomes may be forgotten within a run. */
+    public boolean forgetsSoon() {
+        return store.shortRetentionMicros() < StoreSettings.DEFAULT.shortRetentionMicros();
+    }
+
+    /** Tells whether even commits that nobody has heard of may be forgotten within a run. */
+    public boolean forgetsUnheardCommits() {
+        return store.longRetentionMicros() < StoreSettings.DEFAULT.longRetentionMicros();
+    }
+
+    private static StoreSettings drawStore(Dice dice) {
+        StoreSettings usual = StoreSettings.DEFAULT;
+        boolean forgetful = dice.chance(0.3);
+        long shortMicros = forgetful ? millisBetween(dice, 1_500, 4_000) : usual.shortRetentionMicros();
+        return new StoreSettings(
+                shortMicros,
+                forgetful && dice.chance(0.3) ? 2 * shortMicros : usual.longRetentionMicros(),
+                millisBetween(dice, 300, 20_000),
+                millisBetween(dice, 10, 2_000),
+                (int) dice.scaled(500, 200_000),
+                (int) dice.scaled(64, 8_000));
+    }
+
+    private static GatewaySettings drawGateway(Dice dice) {
+        return GatewaySettings.DEFAULT
+                .withBeat(millisBetween(dice, 20, 200))
+                .withTail(millisBetween(dice, 20, 5_000), (int) dice.scaled(200, 50_000))
+                .withRetentions(millisBetween(dice, 100, 20_000), millisBetween(dice, 50, 20_000));
+    }
+
+    private static long millisBetween(Dice dice, long lowest, long highest) {
+        return Micros.ofMillis(dice.scaled(lowest, highest));
+    }
+}

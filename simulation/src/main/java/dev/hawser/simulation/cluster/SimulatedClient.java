@@ -1,0 +1,116 @@
+package dev.hawser.simulation.cluster;
+
+import dev.hawser.Share;
+import dev.hawser.Snapshot;
+import dev.hawser.client.ClientSettings;
+import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.simulation.world.SimulatedProcess;
+import dev.hawser.simulation.world.Timeline;
+import dev.hawser.simulation.world.Violation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** An application's process, with the real client library in it. */
+public final class SimulatedClient {
+    private static final int LOOP_LAG_MICROS = 40;
+    private static final Duration DEADLINE = Duration.ofSeconds(10);
+
+    private final Timeline timeline;
+    private final SimulatedProcess process;
+    private final Loop application;
+    private final HawserClient hawser;
+    private final Map<String, Share> handles = new HashMap<>();
+    private final Set<String> open = new TreeSet<>();
+
+    /** Bodies wait for up to {@code bodyLagMicros} on a loop of their own, or with 0, run on the connection's. */
+    SimulatedClient(SimulatedCluster cluster, SimulatedProcess process, List<String> gateways, int bodyLagMicros) {
+        this.timeline = cluster.timeline();
+        this.process = process;
+        this.application = process.newLoop("application", LOOP_LAG_MICROS);
+        Loop connection = process.newLoop("connection", LOOP_LAG_MICROS);
+        Executor bodies = bodyLagMicros == 0 ? Runnable::run : process.newLoop("bodies", bodyLagMicros);
+        var settings = new ClientSettings(gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, true);
+        this.hawser = HawserClient.start(settings, connection, cluster.links().dialer(process, connection));
+    }
+
+    public String name() {
+        return process.host();
+    }
+
+    public SimulatedProcess process() {
+        return process;
+    }
+
+    public HawserClient hawser() {
+        return hawser;
+    }
+
+    /** Returns a loop for the application's own work. */
+    public Loop loop() {
+        return application;
+    }
+
+    /** Opens shares, and creates those that are missing. */
+    public CompletableFuture<List<Share>> open(List<String> names) {
+        return hawser.createAsync(names).thenApply(shares -> {
+            shares.forEach(share -> handles.put(share.name(), share));
+            open.addAll(names);
+            return shares;
+        });
+    }
+
+    public void close(String share) {
+        open.remove(share);
+        share(share).close();
+    }
+
+    public List<String> openShares() {
+        return List.copyOf(open);
+    }
+
+    /** Returns the shares that the snapshot holds, of those that this process has ever had a handle on. */
+    public List<String> sharesIn(Snapshot snapshot) {
+        return handles.keySet().stream().filter(snapshot::holds).sorted().toList();
+    }
+
+    /** Returns the latest handle on a share, which may have been closed since. */
+    public Share share(String name) {
+        return Objects.requireNonNull(handles.get(name), name);
+    }
+
+    /** Calls the action when the future completes, and ends the run if the action throws. */
+    public <T> void when(CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> action) {
+        future.whenComplete((value, failure) -> guarded(() -> action.accept(value, unwrap(failure))));
+    }
+
+    /** Runs a callback of the library's, which would only log what it throws. */
+    public void guarded(Runnable callback) {
+        try {
+            callback.run();
+        } catch (Violation violation) {
+            timeline.fail(violation);
+        } catch (RuntimeException | AssertionError failure) {
+            timeline.fail(new Violation(name() + " failed: " + failure, failure));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+
+    private static @Nullable Throwable unwrap(@Nullable Throwable failure) {
+        return failure instanceof CompletionException ? failure.getCause() : failure;
+    }
+}

@@ -1,0 +1,159 @@
+package dev.hawser.simulation.cluster;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Founding;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Links;
+import dev.hawser.simulation.world.Meshes;
+import dev.hawser.simulation.world.Network;
+import dev.hawser.simulation.world.SimulatedProcess;
+import dev.hawser.simulation.world.Timeline;
+import dev.hawser.simulation.world.Violation;
+import dev.hawser.simulation.world.Weather;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Servers, the network between them, and the clients that come and go. Whoever holds it drives its time. */
+public final class SimulatedCluster {
+    static final long CLUSTER_ID = 7400;
+
+    /** How long servers may take to be ready, once they all run and can reach each other. */
+    private static final long READY_MICROS = Micros.ofSeconds(20);
+
+    private final Shape shape;
+    private final Dice dice;
+    private final Timeline timeline;
+    private final Network network;
+    private final Meshes meshes;
+    private final Links links;
+    private final List<SimulatedServer> servers = new ArrayList<>();
+    private int serverCount;
+    private int clientCount;
+
+    /** Founds a cluster, and starts its servers. */
+    public SimulatedCluster(Shape shape, Dice dice, Timeline timeline) {
+        this.shape = shape;
+        this.dice = dice;
+        this.timeline = timeline;
+        network = new Network(timeline, dice.fork(), Weather.calm(shape.latencyMicros()));
+        meshes = new Meshes(network);
+        links = new Links(network, shape.congestedBytes());
+        for (int i = 0; i < shape.stores() + shape.gatewaysApart(); i++) {
+            boolean store = i < shape.stores();
+            addServer(store, !store || shape.gatewaysApart() == 0);
+        }
+        server(1)
+                .found(new Founding(
+                        CLUSTER_ID,
+                        servers.stream().map(SimulatedServer::member).toList(),
+                        shape.replicas(),
+                        shape.groups()));
+        servers.forEach(SimulatedServer::start);
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    public Meshes meshes() {
+        return meshes;
+    }
+
+    public Links links() {
+        return links;
+    }
+
+    /** Returns the servers that have not been retired. */
+    public List<SimulatedServer> servers() {
+        return List.copyOf(servers);
+    }
+
+    public List<SimulatedServer> stores() {
+        return servers.stream().filter(server -> server.member().store()).toList();
+    }
+
+    public List<SimulatedServer> gateways() {
+        return servers.stream().filter(server -> server.member().gateway()).toList();
+    }
+
+    public SimulatedServer server(int id) {
+        return servers.stream().filter(server -> server.id() == id).findAny().orElseThrow();
+    }
+
+    /** Adds a host with an empty disk and the next id, whose server has yet to be started. */
+    public SimulatedServer addServer(boolean store, boolean gateway) {
+        var server = new SimulatedServer(this, ++serverCount, store, gateway, dice.fork());
+        servers.add(server);
+        return server;
+    }
+
+    /** Switches a host off for good. */
+    public void retire(SimulatedServer server) {
+        server.cutPower();
+        servers.remove(server);
+    }
+
+    /** Starts a process whose bodies wait for up to so long on a loop of their own, or with 0, run at once. */
+    public SimulatedClient newClient(int bodyLagMicros) {
+        double clockRate = 1 + dice.between(-20, 20) / 1_000.0;
+        var process = new SimulatedProcess(timeline, dice.fork(), "client" + ++clientCount, clockRate);
+        List<String> addresses =
+                gateways().stream().map(server -> server.member().address()).toList();
+        return new SimulatedClient(this, process, dice.some(addresses.size(), addresses), bodyLagMicros);
+    }
+
+    /** Starts a process, and runs until it has the shares open. */
+    public SimulatedClient connect(List<String> shares) {
+        SimulatedClient client = newClient(0);
+        await(client.open(shares), Micros.ofSeconds(5), client + " opens " + shares);
+        return client;
+    }
+
+    /** Cuts the replicas of one group off from each other and from everyone else. Running the result brings it back. */
+    public Runnable silenceGroup(int group) {
+        timeline.note(() -> "fault: group " + group + " is silenced");
+        return meshes.tap((from, to, message) ->
+                to.number() != group || (to.kind() != Mailbox.Kind.RAFT && to.kind() != Mailbox.Kind.GROUP));
+    }
+
+    public void awaitReady() {
+        boolean ready = timeline.runUntil(() -> servers.stream().allMatch(SimulatedServer::isReady), READY_MICROS);
+        Violation.require(
+                ready,
+                () -> "these servers did not get ready: "
+                        + servers.stream().filter(server -> !server.isReady()).toList());
+    }
+
+    /** Runs until the future completes, which it must do in time and without failing. */
+    public <T> T await(CompletableFuture<T> future, long limitMicros, String expectation) {
+        await(future::isDone, limitMicros, () -> expectation);
+        try {
+            return future.join();
+        } catch (RuntimeException failure) {
+            throw new Violation("expected that " + expectation + ", but: " + failure.getCause(), failure);
+        }
+    }
+
+    /** Runs until the condition holds, which it must do in time. */
+    public void await(BooleanSupplier condition, long limitMicros, Supplier<String> expectation) {
+        Violation.require(
+                timeline.runUntil(condition, limitMicros),
+                () -> "expected within %d ms that %s".formatted(limitMicros / 1_000, expectation.get()));
+    }
+
+    List<Integer> seeds() {
+        return stores().stream().map(SimulatedServer::id).toList();
+    }
+}

@@ -1,0 +1,215 @@
+package dev.hawser.simulation.cluster;
+
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.Server;
+import dev.hawser.server.ServerSettings;
+import dev.hawser.server.World;
+import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Links;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.SimulatedProcess;
+import dev.hawser.simulation.world.Violation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A host with a disk, on which one server runs, ends and runs again. */
+public final class SimulatedServer {
+    private static final int LOOP_LAG_MICROS = 40;
+
+    private final SimulatedCluster cluster;
+    private final Member member;
+    private final Dice dice;
+    private SimulatedDisk disk;
+    private SimulatedProcess process;
+    private @Nullable Server running;
+    private double clockRate = 1;
+
+    SimulatedServer(SimulatedCluster cluster, int id, boolean store, boolean gateway, Dice dice) {
+        this.cluster = cluster;
+        this.member = new Member(id, hostOf(id) + ":7400", store, gateway, "");
+        this.dice = dice;
+        this.disk = new SimulatedDisk(dice.fork());
+        this.process = newProcess();
+        process.kill();
+    }
+
+    static String hostOf(int id) {
+        return "server" + id;
+    }
+
+    public int id() {
+        return member.id();
+    }
+
+    public Member member() {
+        return member;
+    }
+
+    public String host() {
+        return process.host();
+    }
+
+    /** Returns its latest process, which may have ended. */
+    public SimulatedProcess process() {
+        return process;
+    }
+
+    public SimulatedDisk disk() {
+        return disk;
+    }
+
+    public boolean isUp() {
+        return process.isAlive();
+    }
+
+    public boolean isReady() {
+        return isUp() && running != null && running.isReady();
+    }
+
+    /** Takes effect at the next start. */
+    public void setClockRate(double clockRate) {
+        this.clockRate = clockRate;
+    }
+
+    /** Starts the server, unless it is up. */
+    public void start() {
+        if (!isUp()) {
+            note("starts");
+            running = null;
+            process = newProcess();
+            var world = new ServerWorld(process, cluster.meshes().join(id(), process), disk.mount(process));
+            world.loop("main").execute(() -> run(world));
+        }
+    }
+
+    public void kill() {
+        note("is killed");
+        process.kill();
+    }
+
+    public void cutPower() {
+        note("loses power");
+        process.vanish();
+        disk.losePower();
+    }
+
+    /** Asks the server to stop, as an operator would. The process ends once it has. */
+    public void stop() {
+        note("is asked to stop");
+        SimulatedProcess stopping = process;
+        if (running == null || !isUp()) {
+            stopping.kill();
+        } else {
+            running.stop().whenComplete((unused, failure) -> cluster.timeline().after(0, stopping::kill));
+        }
+    }
+
+    /** Cuts the power, and puts in another disk. */
+    public void swapDisk(SimulatedDisk other) {
+        cutPower();
+        disk = other;
+    }
+
+    @Override
+    public String toString() {
+        return host();
+    }
+
+    void found(Founding founding) {
+        try {
+            Server.found(disk.mount(newProcess()), founding);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void run(World world) {
+        Shape shape = cluster.shape();
+        ServerSettings settings = ServerSettings.of(member, cluster.seeds())
+                .withLoops(shape.loops(), shape.loops())
+                .withStore(shape.store())
+                .withGateway(shape.gateway())
+                .withReplication(shape.replication());
+        try {
+            Server server = Server.start(settings, world, Authenticator.ALLOW_ALL);
+            running = server;
+            if (member.gateway()) {
+                cluster.links().listen(member.address(), process, new Lanes(server));
+            }
+        } catch (IOException e) {
+            Violation.require(disk.isAiling(), () -> this + " cannot start: " + e);
+            kill();
+        }
+    }
+
+    private SimulatedProcess newProcess() {
+        return new SimulatedProcess(cluster.timeline(), dice.fork(), hostOf(id()), clockRate);
+    }
+
+    private void note(String what) {
+        cluster.timeline().note(() -> this + " " + what);
+    }
+
+    private record Lanes(Server server) implements Links.Acceptor {
+        @Override
+        public List<Loop> loops() {
+            return server.lanes();
+        }
+
+        @Override
+        public Link.Listener accept(int lane, Link link) {
+            return server.accept(lane, link);
+        }
+    }
+
+    private final class ServerWorld implements World {
+        private final SimulatedProcess owner;
+        private final Mesh mesh;
+        private final Disk mounted;
+
+        ServerWorld(SimulatedProcess owner, Mesh mesh, Disk mounted) {
+            this.owner = owner;
+            this.mesh = mesh;
+            this.mounted = mounted;
+        }
+
+        @Override
+        public Loop loop(String name) {
+            return owner.newLoop(name, name.startsWith("disk") ? cluster.shape().diskLagMicros() : LOOP_LAG_MICROS);
+        }
+
+        @Override
+        public Mesh mesh() {
+            return mesh;
+        }
+
+        @Override
+        public Disk disk() {
+            return mounted;
+        }
+
+        @Override
+        public void joinCluster(long id) {
+            Violation.require(id == 0 || id == SimulatedCluster.CLUSTER_ID, () -> host() + " joined cluster " + id);
+        }
+
+        @Override
+        public void locate(int server, String address) {
+            Violation.require(
+                    address.startsWith(hostOf(server) + ':'), () -> "server " + server + " is not at " + address);
+        }
+
+        @Override
+        public Usage usage() {
+            return new Usage(0, 0);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.hawser.simulation.cluster;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.simulation.world.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads the messages that go by, for traces and for scenarios that strike at an exact step. */
+public final class Wiretap {
+    private Wiretap() {}
+
+    /** Writes every message but those of Raft and of the directory to the trace. */
+    public static void traceMessages(SimulatedCluster cluster) {
+        Timeline timeline = cluster.timeline();
+        cluster.meshes().tap((from, to, parcel) -> {
+            for (Message message : unpack(to, parcel)) {
+                timeline.note(() -> "  server%d > server%d %s %d: %s"
+                        .formatted(from, to.server(), to.kind(), to.number(), message));
+            }
+            return true;
+        });
+        cluster.links().setTap((from, to, fromProcess, bytes) -> {
+            for (Message message : readAll(new ByteReader(bytes), fromProcess ? ToGateway::read : ToProcess::read)) {
+                timeline.note(() -> "  %s > %s: %s".formatted(from, to, message));
+            }
+        });
+    }
+
+    /** Returns the messages in a parcel for a store's group, a hub or a lane, and none for any other. */
+    public static List<Message> unpack(Mailbox to, byte[] parcel) {
+        return switch (to.kind()) {
+            case GROUP -> to.number() == 0 ? List.of() : readParcel(parcel, ToGroup::read);
+            case HUB -> readParcel(parcel, ToHub::read);
+            case LANE -> readParcel(parcel, ToLane::read);
+            case RAFT, SERVER -> List.of();
+        };
+    }
+
+    private static List<Message> readParcel(byte[] parcel, Function<ByteReader, Message> decoder) {
+        var in = new ByteReader(parcel);
+        long unusedSendersTime = in.readLong();
+        return readAll(in, decoder);
+    }
+
+    private static List<Message> readAll(ByteReader in, Function<ByteReader, Message> decoder) {
+        List<Message> messages = new ArrayList<>();
+        while (in.hasMore()) {
+            messages.add(decoder.apply(in));
+        }
+        return messages;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.hawser.simulation.faults;
+
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Disks that fail, and disks that lie about the past. A disk that has lost confirmed data counts as damaged until its
+ * server has caught up, and at most a minority is damaged at once: more than that, no system could survive.
+ */
+final class DiskFaults {
+    private final SimulatedCluster cluster;
+    private final Dice dice;
+    private final Set<SimulatedServer> damaged = new LinkedHashSet<>();
+    private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
+
+    DiskFaults(SimulatedCluster cluster, Dice dice) {
+        this.cluster = cluster;
+        this.dice = dice;
+        cluster.stores().forEach(this::keepCopy);
+    }
+
+    List<Fault> all() {
+        return List.of(() -> damage(this::wipe), () -> damage(this::rollBack), () -> damage(this::corrupt), this::ail);
+    }
+
+    private Runnable damage(Consumer<SimulatedServer> harm) {
+        SimulatedServer server = dice.pick(cluster.stores());
+        damaged.removeIf(SimulatedServer::isReady);
+        if (!damaged.contains(server) && damaged.size() >= cluster.shape().minority()) {
+            keepCopy(server);
+            return Fault.NOTHING;
+        }
+        damaged.add(server);
+        harm.accept(server);
+        return server::start;
+    }
+
+    private void wipe(SimulatedServer server) {
+        note(server + " gets an empty disk");
+        server.swapDisk(new SimulatedDisk(dice.fork()));
+    }
+
+    private void rollBack(SimulatedServer server) {
+        note(server + " gets an old disk");
+        SimulatedDisk old = oldDisks.getOrDefault(server.id(), server.disk()).copy();
+        keepCopy(server);
+        server.swapDisk(old);
+    }
+
+    private void corrupt(SimulatedServer server) {
+        server.cutPower();
+        note(server + "'s disk is corrupt in " + server.disk().corrupt());
+    }
+
+    /** The disk fails until an operator mends it and reboots the host. */
+    private Runnable ail() {
+        SimulatedServer server = dice.pick(cluster.stores());
+        SimulatedDisk disk = server.disk();
+        SimulatedDisk.Ailment ailment =
+                dice.chance(0.5) ? SimulatedDisk.Ailment.FULL : SimulatedDisk.Ailment.FAILING_SYNC;
+        note(server + "'s disk is " + ailment);
+        disk.setAilment(ailment);
+        return () -> {
+            disk.setAilment(SimulatedDisk.Ailment.NONE);
+            server.cutPower();
+            server.start();
+        };
+    }
+
+    private void keepCopy(SimulatedServer server) {
+        oldDisks.put(server.id(), server.disk().copy());
+    }
+
+    private void note(String fault) {
+        cluster.timeline().note(() -> "fault: " + fault);
+    }
+}

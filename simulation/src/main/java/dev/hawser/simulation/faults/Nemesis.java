@@ -1,0 +1,74 @@
+package dev.hawser.simulation.faults;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.workload.Crowd;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Timeline;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Strikes at random until it is told to heal. Each run gets only some kinds of fault, so that none drowns the others. */
+public final class Nemesis {
+    private final SimulatedCluster cluster;
+    private final Timeline timeline;
+    private final Dice dice;
+    private final List<Fault> faults;
+    private final long meanGapMicros;
+    private final Map<Integer, Runnable> undoings = new LinkedHashMap<>();
+    private int strikes;
+    private boolean healed;
+
+    public Nemesis(SimulatedCluster cluster, Crowd crowd, Dice dice) {
+        this.cluster = cluster;
+        this.timeline = cluster.timeline();
+        this.dice = dice;
+        List<Fault> all = new ArrayList<>(new NetworkFaults(cluster, crowd, dice).all());
+        all.addAll(new ProcessFaults(cluster, crowd, dice).all());
+        all.addAll(new DiskFaults(cluster, dice).all());
+        faults = dice.some(dice.oneOf(1, 2, 3, 5, 8, all.size()), all);
+        meanGapMicros = dice.scaled(Micros.ofMillis(150), Micros.ofMillis(1_200));
+        strikeLater();
+    }
+
+    public int strikes() {
+        return strikes;
+    }
+
+    /** Undoes every fault, and strikes no more. */
+    public void heal() {
+        timeline.note(() -> "all faults are healed");
+        healed = true;
+        undoings.values().forEach(Runnable::run);
+        undoings.clear();
+        cluster.servers().forEach(SimulatedServer::start);
+    }
+
+    private void strikeLater() {
+        timeline.after(dice.between(1, 2 * (int) meanGapMicros), () -> {
+            if (!healed) {
+                // Faults that come together find what neither would alone.
+                do {
+                    strike();
+                } while (dice.chance(0.2));
+                strikeLater();
+            }
+        });
+    }
+
+    private void strike() {
+        int number = ++strikes;
+        timeline.note(() -> "strike " + number);
+        undoings.put(number, dice.pick(faults).strike());
+        timeline.after(dice.scaled(Micros.ofMillis(30), Micros.ofSeconds(4)), () -> {
+            Runnable undoing = undoings.remove(number);
+            if (undoing != null) {
+                timeline.note(() -> "strike " + number + " is undone");
+                undoing.run();
+            }
+        });
+    }
+}

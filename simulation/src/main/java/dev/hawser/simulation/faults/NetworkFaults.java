@@ -1,0 +1,118 @@
+package dev.hawser.simulation.faults;
+
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.workload.Crowd;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Network;
+import dev.hawser.simulation.world.Weather;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Partitions, bad weather, and what can befall one process's link. */
+record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
+    List<Fault> all() {
+        return List.of(
+                this::isolateServer,
+                this::splitServers,
+                this::cutOnePath,
+                this::roughWeather,
+                this::silenceGroup,
+                this::loseOneKindOfMessage,
+                this::cutOffClient,
+                this::breakLink,
+                this::throttleClient);
+    }
+
+    private Runnable isolateServer() {
+        String host = dice.pick(cluster.servers()).host();
+        boolean fromClientsToo = dice.chance(0.5);
+        return sever(
+                host::equals,
+                other -> fromClientsToo || isServer(other),
+                host + (fromClientsToo ? " and all" : " and the servers"));
+    }
+
+    private Runnable splitServers() {
+        List<String> side = dice.some(cluster.servers().size() / 2, cluster.servers()).stream()
+                .map(SimulatedServer::host)
+                .toList();
+        return sever(
+                side::contains, other -> isServer(other) && !side.contains(other), side + " and the other servers");
+    }
+
+    private Runnable cutOnePath() {
+        String from = dice.pick(cluster.servers()).host();
+        String to = dice.pick(cluster.servers()).host();
+        return sever(from::equals, to::equals, from + " and " + to);
+    }
+
+    private Runnable cutOffClient() {
+        String host = anyClient();
+        return sever(host::equals, other -> true, host + " and all");
+    }
+
+    private Runnable roughWeather() {
+        Network network = cluster.network();
+        network.setWeather(network.weather().roughened(dice));
+        note(network.weather().toString());
+        return () -> network.setWeather(Weather.calm(cluster.shape().latencyMicros()));
+    }
+
+    private Runnable silenceGroup() {
+        return cluster.silenceGroup(dice.between(0, cluster.shape().groups()));
+    }
+
+    /** The queue towards one mailbox overflows, while all else flows. */
+    private Runnable loseOneKindOfMessage() {
+        int sender = dice.pick(cluster.servers()).id();
+        Mailbox.Kind kind = dice.pick(List.of(Mailbox.Kind.values()));
+        note("server" + sender + " loses what it sends to any " + kind);
+        return cluster.meshes()
+                .tap((from, to, message) -> from != sender || to.kind() != kind || to.server() == sender);
+    }
+
+    private Runnable breakLink() {
+        String host = anyClient();
+        int how = dice.between(0, 4);
+        if (how < 2) {
+            note(host + "'s link is reset");
+            cluster.links().reset(host);
+        } else {
+            note(host + "'s link becomes a black hole");
+            cluster.links().blackHole(host, how != 2, how != 3);
+        }
+        return Fault.NOTHING;
+    }
+
+    private Runnable throttleClient() {
+        String host = anyClient();
+        long bytesPerSecond = dice.scaled(1_000, 30_000);
+        note(host + " is throttled to " + bytesPerSecond + " bytes a second");
+        return cluster.links().throttle(host, bytesPerSecond);
+    }
+
+    private Runnable sever(Predicate<String> side, Predicate<String> otherSide, String between) {
+        Network network = cluster.network();
+        String direction = dice.pick(List.of("both ways", "both ways", "outwards", "inwards"));
+        note("cut " + direction + " between " + between);
+        return switch (direction) {
+            case "outwards" -> network.cut(side, otherSide);
+            case "inwards" -> network.cut(otherSide, side);
+            default -> network.partition(side, otherSide);
+        };
+    }
+
+    private String anyClient() {
+        return dice.pick(crowd.clients()).name();
+    }
+
+    private static boolean isServer(String host) {
+        return host.startsWith("server");
+    }
+
+    private void note(String fault) {
+        cluster.timeline().note(() -> "fault: " + fault);
+    }
+}

@@ -1,0 +1,131 @@
+package dev.hawser.simulation.model;
+
+import dev.hawser.ReadContext;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import dev.hawser.Update;
+import dev.hawser.simulation.world.Dice;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A map with few keys, so that scans, inserts, deletes and guards keep meeting. */
+public record MapSubject(String share) implements Subject<NavigableMap<Integer, MapSubject.Cell>> {
+    private static final int KEYS = 8;
+
+    /** Has two fields, so that patches of different fields must merge. */
+    public record Cell(long value, int colour) {}
+
+    @Override
+    public NavigableMap<Integer, Cell> empty() {
+        return new TreeMap<>();
+    }
+
+    @Override
+    public NavigableMap<Integer, Cell> copy(NavigableMap<Integer, Cell> state) {
+        return new TreeMap<>(state);
+    }
+
+    @Override
+    public Object read(ReadContext context, Share handle) {
+        return cells(handle).entries(context);
+    }
+
+    @Override
+    public Operation<NavigableMap<Integer, Cell>> draw(Dice dice, long value) {
+        int key = dice.between(0, KEYS - 1);
+        int colour = dice.between(0, 1);
+        return switch (dice.between(0, 9)) {
+            case 0 -> get(key);
+            case 1, 2 -> put(key, new Cell(value, colour));
+            case 3, 4 -> delete(key);
+            case 5, 6 -> scan(key, key + dice.between(1, 4), dice.oneOf(1, 2, KEYS));
+            case 7 -> increment(key);
+            case 8 -> setValue(key, value);
+            default -> flipColour(key, colour);
+        };
+    }
+
+    public List<Operation<NavigableMap<Integer, Cell>>> incrementAll() {
+        return IntStream.range(0, KEYS).mapToObj(this::increment).toList();
+    }
+
+    /** A true read, change and write, which only turns can make fair. */
+    public Operation<NavigableMap<Integer, Cell>> increment(int key) {
+        UnaryOperator<@Nullable Cell> next =
+                cell -> cell == null ? new Cell(1, 0) : new Cell(cell.value() + 1, cell.colour());
+        return new Operation<>(
+                this,
+                "increment " + key,
+                (tx, handle) -> {
+                    Cell cell = Objects.requireNonNull(next.apply(cells(handle).get(tx, key)));
+                    cells(handle).put(tx, key, cell);
+                    return cell;
+                },
+                state -> state.compute(key, (unused, cell) -> next.apply(cell)));
+    }
+
+    private Operation<NavigableMap<Integer, Cell>> get(int key) {
+        return new Operation<>(this, "get " + key, (tx, handle) -> cells(handle).get(tx, key), state -> state.get(key));
+    }
+
+    private Operation<NavigableMap<Integer, Cell>> put(int key, Cell cell) {
+        return Operation.blind(
+                this,
+                "put " + key + " " + cell,
+                (tx, handle) -> cells(handle).put(tx, key, cell),
+                state -> state.put(key, cell));
+    }
+
+    private Operation<NavigableMap<Integer, Cell>> delete(int key) {
+        return Operation.blind(
+                this, "delete " + key, (tx, handle) -> cells(handle).delete(tx, key), state -> state.remove(key));
+    }
+
+    private Operation<NavigableMap<Integer, Cell>> scan(int from, int to, int limit) {
+        return new Operation<>(
+                this,
+                "scan %d..%d for %d".formatted(from, to, limit),
+                (tx, handle) -> cells(handle).scan(tx, from, to, limit).entrySet(),
+                state -> state.subMap(from, to).entrySet().stream().limit(limit).toList());
+    }
+
+    private Operation<NavigableMap<Integer, Cell>> setValue(int key, long value) {
+        return Operation.blind(
+                this,
+                "set the value of " + key + " to " + value,
+                (tx, handle) -> cells(handle).update(tx, key, Update.set("value", value)),
+                state -> state.put(
+                        key, new Cell(value, guard(state.get(key), cell -> true).colour())));
+    }
+
+    private Operation<NavigableMap<Integer, Cell>> flipColour(int key, int from) {
+        return Operation.blind(
+                this,
+                "flip the colour of " + key + " if it is " + from,
+                (tx, handle) -> cells(handle)
+                        .update(tx, key, Update.set("colour", 1 - from).onlyIf("colour", from)),
+                state -> state.put(
+                        key,
+                        new Cell(
+                                guard(state.get(key), cell -> cell.colour() == from)
+                                        .value(),
+                                1 - from)));
+    }
+
+    private static Cell guard(@Nullable Cell cell, Predicate<Cell> condition) {
+        if (cell == null || !condition.test(cell)) {
+            throw new Operation.Rejected();
+        }
+        return cell;
+    }
+
+    private static SharedMap<Integer, Cell> cells(Share handle) {
+        return handle.map("cells", Integer.class, Cell.class);
+    }
+}

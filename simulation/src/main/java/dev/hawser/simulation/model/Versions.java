@@ -1,0 +1,75 @@
+package dev.hawser.simulation.model;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Every state that one subject has had, by the time of the commit that made it. */
+final class Versions<S> {
+    private final Subject<S> subject;
+    private final NavigableMap<Long, S> byTime = new TreeMap<>();
+
+    /** When each time's commit was confirmed, on the recorder's clock. */
+    private final Map<Long, Long> confirmedNanos = new TreeMap<>();
+
+    /** How a transaction's steps fare on a state. */
+    enum Fit {
+        MATCHES,
+        DIFFERS,
+        REJECTED
+    }
+
+    Versions(Subject<S> subject) {
+        this.subject = subject;
+        byTime.put(Long.MIN_VALUE, subject.empty());
+    }
+
+    S at(long time) {
+        return Objects.requireNonNull(byTime.floorEntry(time)).getValue();
+    }
+
+    /** Applies the steps to the latest state. */
+    Fit commit(List<Step<?>> steps, long time, long atNanos) {
+        S state = subject.copy(at(time));
+        byTime.put(time, state);
+        confirmedNanos.merge(time, atNanos, Math::min);
+        return run(steps, state);
+    }
+
+    Fit tryAt(List<Step<?>> steps, long time) {
+        return run(steps, subject.copy(at(time)));
+    }
+
+    /** Tells whether the steps fare so on the state at the time, or on any later one. */
+    boolean fitsFrom(List<Step<?>> steps, long time, Fit fit) {
+        return tryAt(steps, time) == fit
+                || byTime.tailMap(time, false).keySet().stream().anyMatch(later -> tryAt(steps, later) == fit);
+    }
+
+    /** Returns the time of the latest commit that was confirmed before the instant. */
+    long latestConfirmedBefore(long instantNanos) {
+        long latest = Long.MIN_VALUE;
+        for (Map.Entry<Long, Long> commit : confirmedNanos.entrySet()) {
+            latest = commit.getValue() < instantNanos ? commit.getKey() : latest;
+        }
+        return latest;
+    }
+
+    @SuppressWarnings("unchecked") // A step with this subject has its type of state.
+    private Fit run(List<Step<?>> steps, S state) {
+        try {
+            for (Step<?> step : steps) {
+                if (step.operation().subject().equals(subject)
+                        && !String.valueOf(((Step<S>) step).operation().plain().apply(state))
+                                .equals(step.result())) {
+                    return Fit.DIFFERS;
+                }
+            }
+            return Fit.MATCHES;
+        } catch (Operation.Rejected rejected) {
+            return Fit.REJECTED;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.Snapshot;
+import dev.hawser.Subscription;
+import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
+import dev.hawser.checker.history.Event;
+import dev.hawser.checker.history.Read;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Violation;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One process that keeps doing things at random: transactions, local reads, opening and closing, watching, resolving. */
+public final class Application {
+    private static final int MAX_IN_FLIGHT = 10;
+    private static final int RECENT_JOBS = 20;
+
+    private final Audit audit;
+    private final Mix mix;
+    private final SimulatedClient client;
+    private final Dice dice;
+    private final Set<String> opening = new HashSet<>();
+    private final Loop watcherLoop;
+    private @Nullable Subscription watch;
+    private @Nullable Runnable rereadHeldSnapshot;
+    private int watchCount;
+    private int inFlight;
+    private boolean stopped;
+
+    public Application(Audit audit, Mix mix, SimulatedClient client, Dice dice) {
+        this.audit = audit;
+        this.mix = mix;
+        this.client = client;
+        this.dice = dice;
+        this.watcherLoop = client.process().newLoop("watcher", (int) dice.scaled(100, 300_000));
+        client.loop().execute(() -> {
+            open(dice.some(dice.chance(0.5) ? mix.shares().size() : dice.between(1, 3), mix.shares()));
+            toggleWatch();
+            act();
+        });
+    }
+
+    public SimulatedClient client() {
+        return client;
+    }
+
+    /** Starts nothing more. What is in flight goes on, and so does watching. */
+    public void stop() {
+        stopped = true;
+    }
+
+    private void act() {
+        if (stopped) {
+            return;
+        }
+        client.loop().schedule(dice.between(0, 2 * (int) mix.thinkMicros()), this::act);
+        look();
+        int roll = dice.between(0, 99);
+        if (roll < 8 || client.openShares().isEmpty()) {
+            openOrClose();
+        } else if (roll < 10) {
+            toggleWatch();
+        } else if (roll < 20) {
+            resolveAnother();
+        } else {
+            for (int left = dice.between(1, mix.burst()); left > 0 && inFlight < MAX_IN_FLIGHT; left--) {
+                transact();
+            }
+        }
+    }
+
+    private void transact() {
+        TransactionOptions options = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(dice.scaled(20, 4_000)));
+        Plan plan = mix.drawPlan(dice, audit, client.openShares());
+        Job job = audit.start(client, plan, dice.chance(0.3) ? options.untilDurable() : options);
+        inFlight++;
+        job.ended().thenRun(() -> {
+            inFlight--;
+            client.loop().execute(() -> followUp(plan));
+        });
+    }
+
+    /** Straight after a commit is when a stale read is most likely, and real time has most to say against it. */
+    private void followUp(Plan plan) {
+        if (!stopped && dice.chance(0.2)) {
+            look();
+            if (!plan.appends().isEmpty()) {
+                audit.start(
+                        client,
+                        Plan.reading(dice.some(1, plan.appends())),
+                        TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)));
+            }
+        }
+    }
+
+    private void look() {
+        long askedNanos = audit.nowNanos();
+        Snapshot snapshot = client.hawser().snapshot();
+        List<String> shares = client.sharesIn(snapshot);
+        Runnable read = () -> audit.view(
+                client, snapshot, askedNanos, audit.lists().inUse(shares), dice.some(2, mix.subjectsIn(shares)));
+        read.run();
+        if (dice.chance(0.1)) {
+            if (rereadHeldSnapshot != null) {
+                rereadHeldSnapshot.run();
+            }
+            rereadHeldSnapshot = read;
+        }
+    }
+
+    private void openOrClose() {
+        String share = dice.pick(mix.shares());
+        if (opening.contains(share)) {
+            return;
+        }
+        if (client.openShares().contains(share)) {
+            audit.note(() -> client + " closes " + share);
+            client.close(share);
+            if (dice.chance(0.5)) {
+                return;
+            }
+        }
+        open(List.of(share));
+    }
+
+    private void open(List<String> shares) {
+        long askedNanos = audit.nowNanos();
+        audit.note(() -> client + " opens " + shares);
+        opening.addAll(shares);
+        client.when(client.open(shares), (handles, failure) -> {
+            audit.note(() -> client + " has opened " + shares + (failure == null ? "" : " in vain: " + failure));
+            shares.forEach(opening::remove);
+            if (failure == null) {
+                checkJoinedFresh(shares, askedNanos);
+            } else if (!(failure instanceof UnavailableException)) {
+                throw new Violation(client + " could not open " + shares, failure);
+            }
+        });
+    }
+
+    /** A share joins with every commit that was confirmed before it was asked for, which is a claim about its age. */
+    private void checkJoinedFresh(List<String> shares, long askedNanos) {
+        long takenNanos = audit.nowNanos();
+        Snapshot snapshot = client.hawser().snapshot();
+        List<Read> reads = audit.readLists(client, snapshot, audit.lists().all(shares));
+        long atNanos = audit.nowNanos();
+        audit.record(
+                new Event.Viewed(client.name(), takenNanos, atNanos, snapshot.time(), atNanos - askedNanos, reads));
+    }
+
+    private void toggleWatch() {
+        if (watch == null) {
+            watch = client.hawser().watch(watcherLoop, new Watch(audit, client, ++watchCount));
+        } else {
+            watch.close();
+            watch = null;
+        }
+    }
+
+    /** Resolves an unknown of any process, or races with a transaction that may still be under way. */
+    private void resolveAnother() {
+        List<Job> jobs = audit.jobs();
+        List<Job> recent =
+                jobs.subList(Math.max(0, jobs.size() - dice.oneOf(2, RECENT_JOBS, jobs.size())), jobs.size());
+        List<Job> candidates = dice.chance(0.5)
+                ? audit.unresolved()
+                : recent.stream().filter(Job::appends).toList();
+        dice.some(1, candidates).forEach(job -> job.resolveFrom(client));
+    }
+}

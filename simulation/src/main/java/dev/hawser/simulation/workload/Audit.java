@@ -1,0 +1,146 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.InDoubtException;
+import dev.hawser.Outcome;
+import dev.hawser.Snapshot;
+import dev.hawser.TransactionOptions;
+import dev.hawser.checker.Checker;
+import dev.hawser.checker.Report;
+import dev.hawser.checker.history.Event;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.checker.history.ListId;
+import dev.hawser.checker.history.Read;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.model.Model;
+import dev.hawser.simulation.model.Subject;
+import dev.hawser.simulation.world.Violation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Everything that is done through it is recorded for both oracles. */
+public final class Audit {
+    private final SimulatedCluster cluster;
+    private final Lists lists;
+    private final Checker checker = new Checker();
+    private final Model model = new Model();
+    private final List<Job> jobs = new ArrayList<>();
+    private long lastValue;
+
+    public Audit(SimulatedCluster cluster, Lists lists) {
+        this.cluster = cluster;
+        this.lists = lists;
+    }
+
+    public Lists lists() {
+        return lists;
+    }
+
+    public Job start(SimulatedClient client, Plan plan, TransactionOptions options) {
+        var job = new Job(this, client, plan);
+        jobs.add(job);
+        job.start(options);
+        return job;
+    }
+
+    /** Starts a transaction, and runs the cluster until it has committed and is in the view, as it must in time. */
+    public Job commit(SimulatedClient client, Plan plan, long limitMicros) {
+        Job job = start(client, plan, TransactionOptions.DEFAULT);
+        cluster.await(job.ended(), limitMicros, job + " commits");
+        Violation.require(
+                job.outcome() instanceof Outcome.Committed<?> committed && committed.inView(),
+                () -> "expected that " + job + " commits, but it ended as " + job.outcome());
+        return job;
+    }
+
+    /** Returns the transactions so far, oldest first. */
+    public List<Job> jobs() {
+        return Collections.unmodifiableList(jobs);
+    }
+
+    /** Returns the transactions that ended as unknown or lost their sender, and have not been resolved. */
+    public List<Job> unresolved() {
+        return jobs.stream()
+                .filter(job -> job.fate() == Fate.UNKNOWN && !job.isInFlight())
+                .toList();
+    }
+
+    /** Reads a snapshot that was taken at an instant, leaving out what is in doubt. */
+    public void view(
+            SimulatedClient client, Snapshot snapshot, long askedNanos, List<ListId> of, List<Subject<?>> subjects) {
+        long atNanos = nowNanos();
+        long ageMicros = client.process().trueMicros(Math.min(Micros.of(snapshot.age()), Long.MAX_VALUE / 10_000));
+        List<Read> reads = readLists(client, snapshot, of);
+        record(new Event.Viewed(client.name(), askedNanos, atNanos, snapshot.time(), (ageMicros + 1) * 1_000, reads));
+        subjects.forEach(subject -> viewSubject(client, snapshot, subject));
+    }
+
+    /** Records the client's view as the final state. Nothing may be in doubt in it. */
+    public void settle(SimulatedClient client) {
+        Snapshot snapshot = client.hawser().snapshot();
+        List<Read> reads = new ArrayList<>();
+        for (ListId list : lists.all(client.openShares())) {
+            reads.add(Read.of(list, Lists.read(snapshot, client.share(list.share()), list)));
+        }
+        record(new Event.Settled(reads));
+    }
+
+    /** Judges what has been recorded. If some outcomes are still unknown, the model cannot be replayed. */
+    public Report judge() {
+        Report report = checker.check();
+        Violation.require(report.isClean(), report::toString);
+        if (jobs.stream().allMatch(job -> job.fate() != Fate.UNKNOWN)) {
+            model.check();
+        }
+        return report;
+    }
+
+    public long nowNanos() {
+        return cluster.timeline().instantNanos();
+    }
+
+    List<Read> readLists(SimulatedClient client, Snapshot snapshot, List<ListId> of) {
+        List<Read> reads = new ArrayList<>();
+        for (ListId list : of) {
+            try {
+                reads.add(Read.of(list, Lists.read(snapshot, client.share(list.share()), list)));
+            } catch (InDoubtException e) {
+                note(() -> client + " finds " + list + " in doubt at " + snapshot.time());
+            }
+        }
+        return reads;
+    }
+
+    void viewSubject(SimulatedClient client, Snapshot snapshot, Subject<?> subject) {
+        try {
+            Object contents = subject.read(snapshot, client.share(subject.share()));
+            model.viewed(client.name(), subject, snapshot.time(), contents.toString());
+        } catch (InDoubtException e) {
+            note(() -> client + " finds " + subject + " in doubt at " + snapshot.time());
+        }
+    }
+
+    void record(Event event) {
+        checker.record(event);
+    }
+
+    void note(Supplier<String> line) {
+        cluster.timeline().note(line);
+    }
+
+    long uniqueValue() {
+        return ++lastValue;
+    }
+
+    Model model() {
+        return model;
+    }
+
+    Shape shape() {
+        return cluster.shape();
+    }
+}

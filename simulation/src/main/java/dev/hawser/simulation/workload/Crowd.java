@@ -1,0 +1,41 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.world.Dice;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The applications of a run. */
+public final class Crowd {
+    private final SimulatedCluster cluster;
+    private final Audit audit;
+    private final Mix mix;
+    private final Dice dice;
+    private final List<Application> applications = new ArrayList<>();
+
+    public Crowd(SimulatedCluster cluster, Audit audit, Mix mix, Dice dice) {
+        this.cluster = cluster;
+        this.audit = audit;
+        this.mix = mix;
+        this.dice = dice;
+    }
+
+    /** Starts one more application. */
+    public void add() {
+        SimulatedClient client = cluster.newClient(dice.oneOf(0, 50, 2_000));
+        applications.add(new Application(audit, mix, client, dice.fork()));
+    }
+
+    /** Returns the processes that are alive. */
+    public List<SimulatedClient> clients() {
+        return applications.stream()
+                .map(Application::client)
+                .filter(client -> client.process().isAlive())
+                .toList();
+    }
+
+    public void stop() {
+        applications.forEach(Application::stop);
+    }
+}

@@ -1,0 +1,203 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.AbortReason;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.Share;
+import dev.hawser.ShareNotOpenException;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.checker.history.Append;
+import dev.hawser.checker.history.Event;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.checker.history.ListId;
+import dev.hawser.checker.history.Read;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.model.Model;
+import dev.hawser.simulation.model.Operation;
+import dev.hawser.simulation.model.Step;
+import dev.hawser.simulation.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction, from its start to the last word on it. */
+public final class Job {
+    private final Audit audit;
+    private final SimulatedClient client;
+    private final Plan plan;
+    private final TransactionId id;
+    private final long beganNanos;
+    private final CompletableFuture<Job> ended = new CompletableFuture<>();
+    private Model.@Nullable Attempt lastAttempt;
+    private @Nullable Outcome<?> outcome;
+    private Fate fate = Fate.UNKNOWN;
+    private long time;
+
+    Job(Audit audit, SimulatedClient client, Plan plan) {
+        this.audit = audit;
+        this.client = client;
+        this.plan = plan;
+        this.id = client.hawser().newTransactionId();
+        this.beganNanos = audit.nowNanos();
+    }
+
+    public TransactionId id() {
+        return id;
+    }
+
+    /** Completes when the sender hears an outcome, which a sender that dies never does. */
+    public CompletableFuture<Job> ended() {
+        return ended;
+    }
+
+    /** Returns what the sender heard, or null if it has heard nothing or the body failed. */
+    public @Nullable Outcome<?> outcome() {
+        return outcome;
+    }
+
+    /** Returns what is known of it by now, from the sender or from a resolution. */
+    public Fate fate() {
+        return fate;
+    }
+
+    /** Returns the commit's time, if it has committed. */
+    public long time() {
+        return time;
+    }
+
+    public boolean isInFlight() {
+        return !ended.isDone() && client.process().isAlive();
+    }
+
+    /** Tells whether it writes for certain. A transaction that only reads leaves nothing to resolve. */
+    boolean appends() {
+        return !plan.appends().isEmpty();
+    }
+
+    void start(TransactionOptions options) {
+        audit.record(new Event.Began(client.name(), beganNanos, id.toString()));
+        audit.note(() -> this + " begins " + plan);
+        plan.appends().forEach(audit.lists()::countAppend);
+        TransactionOptions all = options.withId(id).onDurable(at -> client.guarded(() -> durable(at)));
+        client.when(client.hawser().runAsync(all, this::attempt), this::end);
+    }
+
+    /** Asks any process, and records the answer. */
+    public CompletableFuture<Resolution> resolveFrom(SimulatedClient resolver) {
+        CompletableFuture<Resolution> answer = resolver.hawser().resolveAsync(id);
+        var recorded = new CompletableFuture<Resolution>();
+        resolver.when(answer, (resolution, failure) -> {
+            audit.note(() -> resolver + " resolves " + id + ": " + (failure == null ? resolution : failure));
+            if (resolution == null) {
+                throw new Violation("resolving " + this + " failed: " + failure);
+            }
+            resolved(resolver, resolution);
+            recorded.complete(resolution);
+        });
+        return recorded;
+    }
+
+    @Override
+    public String toString() {
+        return id + " of " + client;
+    }
+
+    private void attempt(Transaction tx) {
+        List<Read> reads = new ArrayList<>();
+        List<Append> appends = new ArrayList<>();
+        var attempt = new Model.Attempt(id, tx.snapshotTime(), new ArrayList<>());
+        try {
+            for (ListId list : plan.reads()) {
+                reads.add(Read.of(list, Lists.read(tx, client.share(list.share()), list)));
+            }
+            for (ListId list : plan.appends()) {
+                Share share = client.share(list.share());
+                List<Long> values = new ArrayList<>(Lists.read(tx, share, list));
+                reads.add(Read.of(list, values));
+                long value = audit.uniqueValue();
+                values.add(value);
+                Lists.in(share).put(tx, list.key(), new Lists.Values(values));
+                appends.add(new Append(list, value));
+            }
+            for (Operation<?> operation : plan.operations()) {
+                attempt.steps()
+                        .add(Step.take(
+                                operation, tx, client.share(operation.subject().share())));
+            }
+        } finally {
+            audit.note(() -> "%s reads at %d, appends %s and does %s"
+                    .formatted(this, attempt.snapshotTime(), appends, attempt.steps()));
+            audit.record(new Event.Attempted(
+                    client.name(), audit.nowNanos(), id.toString(), attempt.snapshotTime(), reads, appends));
+            audit.model().attempted(attempt);
+            lastAttempt = attempt;
+        }
+    }
+
+    private void durable(long commitTime) {
+        audit.record(
+                new Event.Ended(client.name(), audit.nowNanos(), id.toString(), Fate.COMMITTED, commitTime, false));
+        learn(Fate.COMMITTED, commitTime);
+    }
+
+    private void end(@Nullable Outcome<?> heard, @Nullable Throwable failure) {
+        audit.note(() -> this + " ends: " + (failure == null ? heard : failure));
+        if (failure != null && !(failure instanceof ShareNotOpenException)) {
+            throw new Violation(this + " failed: " + failure, failure);
+        }
+        outcome = heard;
+        if (heard instanceof Outcome.Committed<?> committed) {
+            report(Fate.COMMITTED, committed.time(), committed.inView());
+        } else if (heard instanceof Outcome.Unknown) {
+            report(Fate.UNKNOWN, 0, false);
+        } else {
+            report(heard instanceof Outcome.Refused ? Fate.REFUSED : Fate.ABORTED, 0, false);
+        }
+        if (heard instanceof Outcome.Aborted<?> aborted
+                && (aborted.reason() == AbortReason.GUARD_FAILED || aborted.reason() == AbortReason.OUT_OF_BOUNDS)) {
+            audit.model().rejected(Objects.requireNonNull(lastAttempt));
+        }
+        ended.complete(this);
+    }
+
+    private void report(Fate heard, long commitTime, boolean inView) {
+        audit.record(new Event.Ended(client.name(), audit.nowNanos(), id.toString(), heard, commitTime, inView));
+        learn(heard, commitTime);
+    }
+
+    private void resolved(SimulatedClient resolver, Resolution resolution) {
+        Fate answer = Fate.UNKNOWN;
+        long commitTime = 0;
+        if (resolution instanceof Resolution.Committed committed) {
+            answer = Fate.COMMITTED;
+            commitTime = committed.time();
+        } else if (resolution instanceof Resolution.Aborted) {
+            answer = Fate.ABORTED;
+        } else if (resolution instanceof Resolution.Expired) {
+            Violation.require(audit.shape().forgetsSoon(), () -> this + " expired long before the retention was over");
+            // A commit that its sender never heard of is kept for the long retention, so this was none.
+            boolean wouldBeKept = fate == Fate.UNKNOWN && !audit.shape().forgetsUnheardCommits();
+            answer = wouldBeKept ? Fate.ABORTED : Fate.EXPIRED;
+        }
+        audit.record(new Event.Resolved(resolver.name(), audit.nowNanos(), id.toString(), answer, commitTime));
+        learn(answer, commitTime);
+    }
+
+    /** Keeps the first definite word. Whether later ones agree is for the checker to say. */
+    private void learn(Fate heard, long commitTime) {
+        if (heard == Fate.UNKNOWN || (fate != Fate.UNKNOWN && fate != Fate.EXPIRED)) {
+            return;
+        }
+        fate = heard;
+        time = commitTime;
+        if (heard == Fate.COMMITTED) {
+            audit.model().committed(Objects.requireNonNull(lastAttempt), time, beganNanos, audit.nowNanos());
+        } else if (heard == Fate.EXPIRED && lastAttempt != null) {
+            audit.model().forgotten(lastAttempt);
+        }
+    }
+}

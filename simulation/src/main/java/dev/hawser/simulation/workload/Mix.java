@@ -1,0 +1,63 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.checker.history.ListId;
+import dev.hawser.simulation.model.Operation;
+import dev.hawser.simulation.model.Subject;
+import dev.hawser.simulation.world.Dice;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * What the applications of one run favour. Runs differ widely, as a bug that one kind of transaction shows is often
+ * hidden by the conflicts of another.
+ *
+ * @param kinds which of each share's subjects are used, by position
+ * @param listShare the chance that a transaction is about lists, and not about subjects alone
+ * @param width the most shares that a transaction touches
+ * @param burst the most transactions that a process starts at once
+ */
+public record Mix(List<String> shares, List<Integer> kinds, double listShare, int width, int burst, long thinkMicros) {
+    public static Mix draw(Dice dice, List<String> shares) {
+        int burst = dice.oneOf(1, 2, 4, 8);
+        return new Mix(
+                shares,
+                dice.some(dice.between(1, 3), List.of(0, 0, 1, 2, 3, 4)),
+                dice.oneOf(10, 50, 50, 90) / 100.0,
+                dice.oneOf(2, 2, 3, 5),
+                burst,
+                burst * dice.scaled(30_000, 100_000));
+    }
+
+    public List<Subject<?>> subjectsIn(Collection<String> some) {
+        List<Subject<?>> subjects = new ArrayList<>();
+        for (String share : some) {
+            List<Subject<?>> all = Subject.in(share);
+            kinds.stream().distinct().forEach(kind -> subjects.add(all.get(kind)));
+        }
+        return subjects;
+    }
+
+    Plan drawPlan(Dice dice, Audit audit, List<String> open) {
+        List<String> touched = dice.some(dice.between(1, width), open);
+        List<ListId> reads = new ArrayList<>();
+        List<ListId> appends = new ArrayList<>();
+        boolean aboutLists = dice.chance(listShare);
+        if (aboutLists) {
+            double appending = dice.oneOf(0, 50, 50, 100) / 100.0;
+            for (ListId list :
+                    dice.some(touched.size() + dice.between(0, 1), audit.lists().inUse(touched))) {
+                (dice.chance(appending) ? appends : reads).add(list);
+            }
+        }
+        List<Operation<?>> operations = new ArrayList<>();
+        if (!aboutLists || dice.chance(0.2)) {
+            for (Subject<?> subject : dice.some(touched.size(), subjectsIn(touched))) {
+                do {
+                    operations.add(subject.draw(dice, audit.uniqueValue()));
+                } while (dice.chance(0.2));
+            }
+        }
+        return new Plan(reads, appends, operations);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.hawser.simulation.world;
+
+import dev.hawser.kernel.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One life of a program on a host: its loops and its clock. Once it has ended, nothing that it does has any effect. */
+public final class SimulatedProcess {
+    final Timeline timeline;
+    private final String host;
+    private final Dice dice;
+    private final List<SimulatedLoop> loops = new ArrayList<>();
+    private final double clockRate;
+    private long clockOffsetMicros;
+    private long pausedUntilMicros;
+    private boolean alive = true;
+    private final List<Consumer<Boolean>> endListeners = new ArrayList<>();
+
+    /** Starts a process whose clock has an arbitrary origin, and runs so many times as fast as true time. */
+    public SimulatedProcess(Timeline timeline, Dice dice, String host, double clockRate) {
+        this.timeline = timeline;
+        this.dice = dice;
+        this.host = host;
+        this.clockRate = clockRate;
+        this.clockOffsetMicros = dice.oneOf(-1, 0, 1) * dice.scaled(1, 1L << 50);
+    }
+
+    public String host() {
+        return host;
+    }
+
+    /** Makes a loop that takes up to so long to get round to each piece of work. */
+    public Loop newLoop(String name, int lagMicros) {
+        var loop = new SimulatedLoop(this, host + '/' + name, dice.fork(), lagMicros);
+        loops.add(loop);
+        return loop;
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    /** Ends the process as a kill does: the host closes its connections. */
+    public void kill() {
+        end(true);
+    }
+
+    /** Ends the process as a power cut does, without a word to its peers. */
+    public void vanish() {
+        end(false);
+    }
+
+    public void pause(long micros) {
+        pausedUntilMicros = Math.max(pausedUntilMicros, timeline.nowMicros() + micros);
+    }
+
+    /** Holds up one loop, while the others carry on. */
+    public void stallOneLoop(long micros) {
+        SimulatedLoop loop = dice.pick(loops);
+        timeline.note(() -> "fault: " + loop + " stalls for " + micros + " us");
+        loop.stall(micros);
+    }
+
+    /** Ends any pause or stall. */
+    public void resume() {
+        pausedUntilMicros = 0;
+        loops.forEach(SimulatedLoop::resume);
+    }
+
+    public void jumpClock(long micros) {
+        clockOffsetMicros += micros;
+    }
+
+    /** Converts a span on this process's clock to true time, rounding up. */
+    public long trueMicros(long ownMicros) {
+        return (long) Math.ceil(ownMicros / clockRate) + 1;
+    }
+
+    long clockMicros() {
+        return clockOffsetMicros + (long) (timeline.nowMicros() * clockRate);
+    }
+
+    long pauseLeftMicros() {
+        return pausedUntilMicros - timeline.nowMicros();
+    }
+
+    /** The listener is told whether the host lives on to close the connections. */
+    void onEnd(Consumer<Boolean> listener) {
+        endListeners.add(listener);
+    }
+
+    private void end(boolean hostSurvives) {
+        if (alive) {
+            alive = false;
+            endListeners.forEach(listener -> listener.accept(hostSurvives));
+        }
+    }
+}
