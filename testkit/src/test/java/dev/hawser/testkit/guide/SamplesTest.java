@@ -1,0 +1,200 @@
+package dev.hawser.testkit.guide;
+
+import java.util.concurrent.CompletableFuture;
+import dev.hawser.ConnectionState;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.nio.file.Files;
+import dev.hawser.Hawser;
+import dev.hawser.Index;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import dev.hawser.Outcome;
+import dev.hawser.OutcomeUnknownException;
+import java.nio.file.Path;
+import dev.hawser.Ref;
+import dev.hawser.Resolution;
+import dev.hawser.Share;
+import dev.hawser.SharedCounter;
+import dev.hawser.SharedList;
+import dev.hawser.SharedMap;
+import dev.hawser.SharedQueue;
+import dev.hawser.Snapshot;
+import dev.hawser.Subscription;
+import org.junit.jupiter.api.Test;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import java.util.UUID;
+import dev.hawser.Update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.testkit.TestCluster;
+import dev.hawser.testkit.guide.Container.Status;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The guide's fragments, each with what it takes to run it and to check its claim. */
+@Timeout(120)
+class SamplesTest {
+    private static TestCluster cluster;
+
+    private Hawser hawser;
+    private Share share;
+    private SharedMap<String, Container> yard;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void fillYard() throws Exception {
+        hawser = cluster.connect();
+        share = hawser.create("yard/" + UUID.randomUUID());
+        yard = share.map("slots", Container.class);
+        hawser.run(tx -> yard.put(tx, "A-12", new Container("MSKU1", Status.IN_YARD, 21_000)));
+    }
+
+    @AfterEach
+    void disconnect() {
+        hawser.close();
+    }
+
+    @Test
+    void reading() throws Exception {
+        Snapshot snapshot = hawser.snapshot();
+        Map<String, Container> firstRow = yard.scan(snapshot, "A-10", "A-20", 100);
+        Duration atMostThisStale = snapshot.age();
+
+        Container latest = hawser.transact(tx -> yard.require(tx, "A-12"));
+
+        assertThat(firstRow).containsExactly(Map.entry("A-12", latest));
+        assertThat(atMostThisStale).isPositive();
+    }
+
+    @Test
+    void references() throws Exception {
+        record Booking(String customer, Ref<Container> slot) {}
+
+        SharedMap<Long, Booking> bookings = hawser.create("office").map("bookings", Long.class, Booking.class);
+        hawser.run(tx -> bookings.put(tx, 17L, new Booking("Acme", yard.ref("A-12"))));
+
+        Container booked = hawser.read(now -> bookings.require(now, 17L).slot().require(now));
+
+        assertThat(booked.number()).isEqualTo("MSKU1");
+    }
+
+    @Test
+    void indexAndLiveQuery() throws Exception {
+        Executor uiThread = Runnable::run;
+        BlockingQueue<String> shown = new LinkedBlockingQueue<>();
+
+        Index<String, String, Container> byNumber = yard.index(Container::number);
+
+        Subscription tracking = hawser.liveQuery(
+                uiThread,
+                snapshot -> byNumber.findAny(snapshot, "MSKU1"),
+                found -> shown.add(found == null ? "not in the yard" : found.getKey()));
+
+        assertThat(shown.take()).isEqualTo("A-12");
+        hawser.run(tx -> yard.delete(tx, "A-12"));
+        assertThat(shown.take()).isEqualTo("not in the yard");
+        tracking.close();
+    }
+
+    @Test
+    void waiting() throws Exception {
+        CompletableFuture<Outcome<Container>> arrival = hawser.transactAsync(tx -> {
+            Container container = yard.get(tx, "gate");
+            if (container == null) {
+                return tx.awaitChange();
+            }
+            yard.delete(tx, "gate");
+            return container;
+        });
+
+        hawser.run(tx -> yard.put(tx, "gate", new Container("MSKU2", Status.IN_YARD, 1)));
+        assertThat(arrival.join().orThrow().number()).isEqualTo("MSKU2");
+    }
+
+    @Test
+    void writesThatNeedNoRead() throws Exception {
+        record Job(String container, int minutes) {}
+
+        SharedList<Job> schedule = share.list("schedule", Job.class);
+        SharedCounter cranesBusy = share.counter("cranesBusy").bounded(0, 4);
+        SharedQueue<String> log = share.queue("log", String.class);
+
+        hawser.run(TransactionOptions.labelled("lift"), tx -> {
+            yard.update(tx, "A-12", Update.set("status", Status.ON_CRANE).onlyIf("status", Status.IN_YARD));
+            cranesBusy.add(tx, 1);
+            schedule.insertBefore(tx, "job-7", "job-8", new Job("MSKU1", 3));
+            log.append(tx, "MSKU1 lifted");
+        });
+
+        assertThat(schedule.ids(hawser.snapshot())).containsExactly("job-8");
+        assertThat(yard.require(hawser.snapshot(), "A-12").status()).isEqualTo(Status.ON_CRANE);
+    }
+
+    @Test
+    void unknownOutcome() {
+        try {
+            hawser.run(tx -> yard.delete(tx, "A-12"));
+        } catch (OutcomeUnknownException e) {
+            System.out.println("In the end: " + settle(hawser, e.id()));
+        }
+        assertThat(yard.keys(hawser.snapshot())).isEmpty();
+    }
+
+    @Test
+    void idStoredBeforeTheCommit(@TempDir Path folder) throws Exception {
+        Path pending = folder.resolve("pending");
+
+        TransactionId id = hawser.newTransactionId();
+        Files.writeString(pending, id.toString(), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        hawser.run(TransactionOptions.DEFAULT.withId(id), tx -> yard.delete(tx, "A-12"));
+
+        // After a crash, in any process:
+        Resolution resolution = settle(hawser, TransactionId.parse(Files.readString(pending)));
+
+        assertThat(resolution).isInstanceOf(Resolution.Committed.class);
+        assertThat(settle(hawser, hawser.newTransactionId())).isEqualTo(new Resolution.Aborted());
+    }
+
+    @Test
+    void changingARecord() throws Exception {
+        record ContainerV2(String number, Status status, int weightKg, List<String> seals, String owner) {
+            ContainerV2 {
+                owner = Objects.requireNonNullElse(owner, "Harborline");
+            }
+        }
+        SharedMap<String, ContainerV2> newYard = share.map("slots", ContainerV2.class);
+
+        assertThat(newYard.get(hawser.snapshot(), "A-12"))
+                .isEqualTo(new ContainerV2("MSKU1", Status.IN_YARD, 21_000, List.of(), "Harborline"));
+        hawser.run(tx -> newYard.update(tx, "A-12", Update.set("owner", "Acme")));
+        hawser.run(tx -> yard.put(tx, "A-12", new Container("MSKU1", Status.LOADED, 21_000)));
+        assertThat(newYard.require(hawser.snapshot(), "A-12").owner()).isEqualTo("Acme");
+    }
+
+    static Resolution settle(Hawser hawser, TransactionId id) {
+        Resolution resolution = hawser.resolve(id);
+        while (resolution instanceof Resolution.Unknown && hawser.state() != ConnectionState.CLOSED) {
+            resolution = hawser.resolve(id); // Each call waits up to the deadline.
+        }
+        return resolution;
+    }
+}

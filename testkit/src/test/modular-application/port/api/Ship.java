@@ -1,0 +1,3 @@
+package port.api;
+
+public record Ship(String name) {}

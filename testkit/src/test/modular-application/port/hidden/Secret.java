@@ -1,0 +1,3 @@
+package port.hidden;
+
+public record Secret(String text) {}
