@@ -1,9 +1,8 @@
 package dev.hawser.testkit.guide;
 
 import dev.hawser.Hawser;
-import java.io.IOException;
 import dev.hawser.SharedMap;
-
+import java.io.IOException;
 import java.util.concurrent.ForkJoinPool;
 
 public class Console {

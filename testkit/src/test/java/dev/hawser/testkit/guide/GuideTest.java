@@ -1,23 +1,23 @@
 package dev.hawser.testkit.guide;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.testkit.TestCluster;
 import java.io.BufferedReader;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,7 +50,7 @@ class GuideTest {
 
         assertThat(samples)
                 .isNotEmpty()
-                .allSatisfy(sample -> assertThat(code.indexOf(sample.replaceAll("\\s", "")))
+                .allSatisfy(sample -> assertThat(code.indexOf(sample.replaceAll("(?m)^import .*|\\s", "")))
                         .as(sample)
                         .isNotNegative());
     }
@@ -82,7 +82,8 @@ class GuideTest {
             files.filter(Files::isRegularFile).forEach(file -> arguments.add(file.toString()));
         }
         ToolProvider javac = ToolProvider.findFirst("javac").orElseThrow();
-        assertThat(javac.run(System.out, System.err, arguments.toArray(String[]::new))).isZero();
+        assertThat(javac.run(System.out, System.err, arguments.toArray(String[]::new)))
+                .isZero();
 
         try (TestCluster cluster = TestCluster.start()) {
             Process application =
@@ -99,7 +100,9 @@ class GuideTest {
     private Process java(String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(arguments));
         command.add(0, Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        Process process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+        Process process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
         processes.add(process);
         return process;
     }

@@ -1,18 +1,12 @@
 package dev.hawser.testkit.guide;
 
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.ConnectionState;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.nio.file.Files;
 import dev.hawser.Hawser;
 import dev.hawser.Index;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeUnknownException;
-import java.nio.file.Path;
 import dev.hawser.Ref;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
@@ -22,22 +16,28 @@ import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
-import org.junit.jupiter.api.Test;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
-import java.util.UUID;
 import dev.hawser.Update;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.hawser.testkit.TestCluster;
 import dev.hawser.testkit.guide.Container.Status;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,11 +1,11 @@
 package dev.hawser.testkit.guide;
 
-import dev.hawser.Hawser;
-import dev.hawser.SharedCounter;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Hawser;
+import dev.hawser.SharedCounter;
 import dev.hawser.testkit.TestCluster;
+import org.junit.jupiter.api.Test;
 
 class YardTest {
     @Test

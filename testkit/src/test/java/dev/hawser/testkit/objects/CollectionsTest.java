@@ -1,30 +1,30 @@
 package dev.hawser.testkit.objects;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.AbortReason;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeUnknownException;
-import java.util.Random;
-import java.util.Set;
 import dev.hawser.SharedCounter;
 import dev.hawser.SharedList;
 import dev.hawser.SharedQueue;
 import dev.hawser.SharedSet;
-import org.junit.jupiter.api.Test;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class CollectionsTest extends TwoProcesses {
     record Job(String crane, int minutes) {}

@@ -1,24 +1,25 @@
 package dev.hawser.testkit.objects;
 
-import dev.hawser.AbortReason;
-import dev.hawser.Conflict;
-import java.util.function.Consumer;
-import dev.hawser.Index;
-import java.util.List;
-import java.util.Map;
-import dev.hawser.MappingException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.hawser.Outcome;
-import dev.hawser.Ref;
-import java.util.Set;
-import dev.hawser.SharedMap;
-import dev.hawser.Snapshot;
-import org.junit.jupiter.api.Test;
-import dev.hawser.Transaction;
-import dev.hawser.Update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.AbortReason;
+import dev.hawser.Conflict;
+import dev.hawser.Index;
+import dev.hawser.MappingException;
+import dev.hawser.Outcome;
+import dev.hawser.Ref;
+import dev.hawser.SharedMap;
+import dev.hawser.Snapshot;
+import dev.hawser.Transaction;
+import dev.hawser.Update;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class MapTest extends TwoProcesses {
     enum Status {
@@ -68,8 +69,8 @@ class MapTest extends TwoProcesses {
     @Test
     void phantomIsAConflictOnlyWithinWhatAScanReached() throws Exception {
         us.run(tx -> List.of("b", "d", "f").forEach(key -> boxes().put(tx, key, LIGHT)));
-        Consumer<Transaction> scanTwo =
-                tx -> berth.counter("seen").set(tx, boxes().scan(tx, null, null, 2).size());
+        Consumer<Transaction> scanTwo = tx ->
+                berth.counter("seen").set(tx, boxes().scan(tx, null, null, 2).size());
 
         assertNoConflict(scanTwo, tx -> boxes().put(tx, "e", LIGHT));
         assertConflict(scanTwo, tx -> boxes().put(tx, "c", LIGHT));
@@ -79,7 +80,8 @@ class MapTest extends TwoProcesses {
     void blindUpdatesOfDifferentFieldsBothHold() throws Exception {
         us.run(tx -> boxes().put(tx, "a", LIGHT));
         assertNoConflict(
-                tx -> boxes().update(tx, "a", Update.set("status", Status.ON_CRANE).onlyIf("status", Status.IN_YARD)),
+                tx -> boxes().update(
+                                tx, "a", Update.set("status", Status.ON_CRANE).onlyIf("status", Status.IN_YARD)),
                 tx -> boxes().update(tx, "a", Update.set("weight", 9)));
 
         assertThat(boxes().get(us.snapshot(), "a")).isEqualTo(new Box(Status.ON_CRANE, 9, null));
@@ -105,7 +107,9 @@ class MapTest extends TwoProcesses {
     @Test
     void updateOfAnAbsentObjectAborts() {
         assertAborted(
-                us.runAsync(tx -> boxes().update(tx, "a", Update.set("weight", 2))).join(), AbortReason.GUARD_FAILED);
+                us.runAsync(tx -> boxes().update(tx, "a", Update.set("weight", 2)))
+                        .join(),
+                AbortReason.GUARD_FAILED);
     }
 
     @Test

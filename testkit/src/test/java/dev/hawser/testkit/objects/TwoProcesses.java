@@ -1,20 +1,20 @@
 package dev.hawser.testkit.objects;
 
-import dev.hawser.AbortReason;
-import java.util.function.Consumer;
-import dev.hawser.Hawser;
-import java.util.List;
-import java.util.Objects;
-import dev.hawser.Outcome;
-import dev.hawser.Share;
-import java.util.concurrent.TimeUnit;
-import dev.hawser.Transaction;
-import dev.hawser.TransactionOptions;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.AbortReason;
+import dev.hawser.Hawser;
+import dev.hawser.Outcome;
+import dev.hawser.Share;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
 import dev.hawser.testkit.TestCluster;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;

@@ -1,32 +1,32 @@
 package dev.hawser.testkit.objects;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hawser.AbortReason;
 import dev.hawser.Changes;
 import dev.hawser.Commit;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.hawser.Index;
-import java.util.List;
-import java.util.Map;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareInspector;
+import dev.hawser.ShareInspector.Item;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.SharedCounter;
 import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedSet;
 import dev.hawser.Snapshot;
-import org.junit.jupiter.api.Test;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import dev.hawser.ShareInspector.Item;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
 
 class WatchingTest extends TwoProcesses {
     record Crane(String name, List<Integer> bays) {}
@@ -90,7 +90,9 @@ class WatchingTest extends TwoProcesses {
         BlockingQueue<Integer> counts = new LinkedBlockingQueue<>();
         us.liveQuery(
                 Runnable::run,
-                snapshot -> snapshot.holds(late.name()) ? byOwner.find(snapshot, "Harborline").size() : -1,
+                snapshot -> snapshot.holds(late.name())
+                        ? byOwner.find(snapshot, "Harborline").size()
+                        : -1,
                 counts::add);
         assertThat(next(counts)).isEqualTo(-1);
 
