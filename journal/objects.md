@@ -83,3 +83,7 @@ map that needs more should keep a second map as its index, in the same transacti
 - **`transact` and `run` have different names.** As overloads on `Function` and `Consumer`, `tx -> map.put(...)` is ambiguous.
 - **Updates name fields by string.** Getting a name from a method reference needs serializable lambdas or a proxy, and records
   cannot be proxied. A wrong name fails in the body, before anything is sent, and lists the right ones.
+- **An exception from a body is not checked against the cluster.** One of our own tests tripped on this: `require` threw in a
+  transaction, because the local copy did not yet hold another process's commit. Validating the reads and running the body again
+  would cure that. But it would cost every deliberate abort a round trip, and would hide an exception caused by an inconsistent
+  snapshot, which is how workloads detect one. We left it, and the Javadoc and the guide say to return a verdict that must be current.

@@ -13,6 +13,6 @@ public interface Changes extends ChangeSet {
      */
     boolean isCatchUp();
 
-    /** Returns whole commits in their serial order: all of them, unless this is a catch-up. */
+    /** Returns whole commits in their serial order: all of them, or none if this is a catch-up. */
     List<Commit> commits();
 }

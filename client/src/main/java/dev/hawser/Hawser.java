@@ -76,7 +76,8 @@ public interface Hawser extends AutoCloseable {
      * <p>The body runs on the calling thread, against one snapshot. After a conflict it <b>runs again</b> on a fresher
      * one, until the deadline, so it must have no effect outside the transaction. If it throws, nothing is written and
      * the exception reaches the caller. A body that writes nothing is still checked by the cluster, so it returns the
-     * latest committed state, which {@link #read} does not promise.
+     * latest committed state, which {@link #read} does not promise. One that throws is not checked, and may have seen a
+     * stale snapshot. A body must not start another transaction.
      *
      * @throws AbortedException if it was not applied, because a guard failed or it lost until the deadline
      * @throws RefusedException if it was not applied, because the cluster was out of reach or would not take it

@@ -15,7 +15,8 @@ public interface SharedMap<K, V> extends SharedCollection {
     V get(ReadContext context, K key);
 
     /**
-     * Returns the value.
+     * Returns a value that must be there. For one that another process may only just have written, use {@link #get}: a
+     * transaction that throws is not run again on a fresher snapshot.
      *
      * @throws NoSuchElementException if there is none
      */

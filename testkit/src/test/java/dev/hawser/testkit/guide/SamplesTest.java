@@ -79,7 +79,7 @@ class SamplesTest {
         Map<String, Container> firstRow = yard.scan(snapshot, "A-10", "A-20", 100);
         Duration atMostThisStale = snapshot.age();
 
-        Container latest = hawser.transact(tx -> yard.require(tx, "A-12"));
+        Container latest = hawser.transact(tx -> yard.get(tx, "A-12"));
 
         assertThat(firstRow).containsExactly(Map.entry("A-12", latest));
         assertThat(atMostThisStale).isPositive();

@@ -44,8 +44,12 @@ class MapTest extends TwoProcesses {
             slot.set(tx, new Slot(box));
         });
 
-        Ref<Box> roundTrip = them.transact(
-                tx -> Objects.requireNonNull(box.require(tx).slot()).require(tx).holds());
+        Ref<Box> roundTrip = them.transact(tx -> {
+            Box found = box.get(tx);
+            return found == null
+                    ? null
+                    : Objects.requireNonNull(found.slot()).require(tx).holds();
+        });
         assertThat(roundTrip).isEqualTo(box);
         assertThat(List.of(slot.share(), slot.map(), slot.key())).containsExactly(berth.name(), "slots", 7L);
     }
@@ -163,7 +167,7 @@ class MapTest extends TwoProcesses {
             }
         });
 
-        assertThat(us.<Box>transact(tx -> berth.map("boxes", Box.class).require(tx, "a")))
+        assertThat(us.<Box>transact(tx -> berth.map("boxes", Box.class).get(tx, "a")))
                 .isEqualTo(new Box(Status.LOADED, 30, null));
         assertThat(us.<Boolean>transact(tx -> boxes().containsKey(tx, "a"))).isFalse();
     }

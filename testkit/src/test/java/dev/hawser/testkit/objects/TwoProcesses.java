@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
@@ -63,7 +64,11 @@ abstract class TwoProcesses {
         return us.tryTransact(TransactionOptions.labelled("ours"), tx -> {
             ours.accept(tx);
             if (tx.attempt() == 1) {
-                assertThat(them.runAsync(theirs).join()).isInstanceOf(Outcome.Committed.class);
+                // From another thread, since a body may not start a transaction.
+                Outcome<?> theirOutcome = CompletableFuture.supplyAsync(() -> them.runAsync(theirs))
+                        .join()
+                        .join();
+                assertThat(theirOutcome).isInstanceOf(Outcome.Committed.class);
             }
             return true;
         });
