@@ -13,6 +13,7 @@ import dev.hawser.server.admin.Admin;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.admin.Usage;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
@@ -69,6 +70,7 @@ public final class Server {
     private final Heartbeats heartbeats;
     private final Membership membership;
     private final Survey survey;
+    private final ServerCatalog catalog;
     private final List<Loop> lanes;
     private final @Nullable LocalReplicas replicas;
     private final @Nullable Gateway gateway;
@@ -95,7 +97,7 @@ public final class Server {
         heartbeats = new Heartbeats(loop, courier, copy, liveness, settings.seeds(), this::fitToLead);
         membership = new Membership(self, world, control);
         survey = new Survey(control, courier, chores, this::report, () -> usageOf(world));
-        var catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
+        catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
         copy.onLearned(directory -> {
             clock.witness(directory.origin().startTime());
             membership.learn(directory);
@@ -139,6 +141,11 @@ public final class Server {
         var server = new Server(settings, world, authenticator);
         server.loop.execute(() -> server.run(saved));
         return server;
+    }
+
+    /** Returns the directory as this server sees it, for whoever embeds a server and has no gateway to ask. */
+    public Catalog catalog() {
+        return catalog;
     }
 
     /** Returns the loops that serve sessions; none if this server is no gateway. */

@@ -95,17 +95,45 @@ public final class Planner {
     private Optional<Command> nextLeader() {
         for (GroupEntry group : layout.groups()) {
             int preferred = group.preferredLeader();
-            Optional<Integer> idlest = group.wanted().stream()
-                    .filter(server -> activeStores.contains(server) && isSteady.test(server))
-                    .min(Comparator.comparingInt(this::leadersOn));
-            boolean misplaced =
-                    !activeStores.contains(preferred) || !group.wanted().contains(preferred);
-            boolean counts = group.number() != Directory.GROUP;
-            if (idlest.isPresent() && (misplaced || (counts && leadersOn(preferred) - leadersOn(idlest.get()) >= 2))) {
+            Optional<Integer> idlest = candidates(group).stream().min(Comparator.comparingInt(this::leadersOn));
+            if (idlest.isPresent()
+                    && (!activeStores.contains(preferred) || !group.wanted().contains(preferred))) {
                 return Optional.of(new Command.Prefer(group.number(), idlest.get()));
             }
         }
+        return activeStores.stream()
+                .sorted(Comparator.comparingInt(this::leadersOn).reversed())
+                .flatMap(busy -> relieve(busy).stream())
+                .findFirst();
+    }
+
+    /**
+     * Looks for a chain of groups along which leadership could shift from a busy server to an idle one, as the two may
+     * have no group in common. It returns the last link, which leaves a shorter chain for next time.
+     */
+    private Optional<Command> relieve(int busy) {
+        List<Integer> reached = new ArrayList<>(List.of(busy));
+        for (int next = 0; next < reached.size(); next++) {
+            for (GroupEntry group : layout.groups()) {
+                if (group.number() == Directory.GROUP || group.preferredLeader() != reached.get(next)) {
+                    continue;
+                }
+                for (int candidate : candidates(group)) {
+                    if (leadersOn(busy) - leadersOn(candidate) >= 2) {
+                        return Optional.of(new Command.Prefer(group.number(), candidate));
+                    } else if (!reached.contains(candidate)) {
+                        reached.add(candidate);
+                    }
+                }
+            }
+        }
         return Optional.empty();
+    }
+
+    private List<Integer> candidates(GroupEntry group) {
+        return group.wanted().stream()
+                .filter(server -> activeStores.contains(server) && isSteady.test(server))
+                .toList();
     }
 
     private int leadersOn(int server) {
