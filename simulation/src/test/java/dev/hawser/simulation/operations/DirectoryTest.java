@@ -1,0 +1,190 @@
+package dev.hawser.simulation.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.ClusterStatus.GroupStatus;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.ShareEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DirectoryTest {
+    @Test
+    void sharesAreSpreadOverTheGroupsAndKnownEverywhere() {
+        var site = Site.ofThree();
+
+        List<ShareEntry> created =
+                site.create(2, IntStream.range(0, 12).mapToObj(n -> "yard/" + n).toArray(String[]::new));
+
+        assertThat(created).extracting(ShareEntry::group).containsExactly(1, 2, 3, 4, 5, 6, 1, 2, 3, 4, 5, 6);
+        assertThat(site.find(3, "yard/7")).containsExactly(created.get(7));
+        assertThat(site.create(1, "yard/7", "berth")).extracting(ShareEntry::id).containsExactly(8, 13);
+        assertThatThrownBy(() -> site.find(1, "gate")).hasMessageContaining("NO_SUCH_SHARE");
+        assertThatThrownBy(() -> site.create(1, "gate", "yard/*")).hasMessageContaining("INVALID");
+        assertThat(site.list(3)).hasSize(13).doesNotContain("gate");
+    }
+
+    @Test
+    void emptyDisksNeverMakeACluster() {
+        var site = new Site(1);
+        List.of(1, 2, 3).forEach(id -> site.add(id, ""));
+
+        site.runFor(20);
+
+        assertThat(site.server(1).catalog().cluster()).isZero();
+        assertThat(site.server(1).isReady()).isFalse();
+    }
+
+    @Test
+    void aDiskIsFoundedOnlyOnce() {
+        var site = Site.ofThree();
+        site.crash(2);
+
+        assertThatThrownBy(() -> site.found(2, new Founding(78, site.members(), 3, 6)))
+                .hasMessageContaining("already belongs to cluster 000000000000004d");
+    }
+
+    @Test
+    void knownSharesOpenAfterARestartWithNobodyElseUp() {
+        var site = Site.ofThree();
+        List<ShareEntry> yard = site.create(1, "yard");
+        site.runFor(1);
+        site.crash(1, 2, 3);
+
+        site.start(3);
+        site.runFor(1);
+
+        assertThat(site.find(3, "yard")).isEqualTo(yard);
+        assertThatThrownBy(() -> site.find(3, "berth")).hasMessageContaining("UNAVAILABLE");
+        ClusterStatus status = site.status();
+        assertThat(status.problems())
+                .anyMatch(problem ->
+                        problem.contains("group 1 has no majority") && problem.contains("Start servers [1, 2]"));
+        assertThat(status.groups().get(1).unavailableShares()).containsExactly("yard");
+    }
+
+    @Test
+    void aServerThatWasCutOffNeverSaysThatANewShareIsMissing() {
+        var site = Site.ofThree();
+        Runnable heal = site.isolate(3);
+        List<ShareEntry> yard = site.create(1, "yard");
+
+        assertThatThrownBy(() -> site.find(3, "yard")).hasMessageContaining("UNAVAILABLE");
+        heal.run();
+        assertThat(site.find(3, "yard")).isEqualTo(yard);
+    }
+
+    @Test
+    void theFoundersWipedDiskLearnsItsClusterFromTheOthers() {
+        var site = Site.ofThree();
+        List<ShareEntry> yard = site.create(1, "yard");
+        site.crash(1);
+        site.wipe(1);
+
+        site.start(1);
+        site.settle();
+
+        assertThat(site.server(1).isReady()).isTrue();
+        assertThat(site.server(1).catalog().share("yard")).isEqualTo(yard.get(0));
+    }
+
+    @Test
+    void aGroupThatHasHadALeaderStartsFromEmptyDisksOnlyWhenForced() {
+        var site = Site.running(1, 3, "", "", "");
+        site.crash(3);
+        site.wipe(3);
+        site.start(3);
+        site.runFor(10);
+        assertThat(site.status().groups())
+                .filteredOn(group -> group.leader() == 0)
+                .isNotEmpty();
+
+        site.admin("force-rejoin", Order.forGroup(null));
+
+        assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @Test
+    void anOperatorCanGoOnWithoutAServerThatNeverCameBack() {
+        var site = Site.ofThree();
+        site.create(1, "yard");
+        assertThatThrownBy(() -> site.admin("force-rejoin", Order.forGroup(1))).hasMessageContaining("has a leader");
+        site.crash(1, 2, 3);
+        site.start(1);
+        site.runFor(2);
+        assertThatThrownBy(() -> site.admin("force-rejoin", Order.forGroup(null)))
+                .hasMessageContaining("needs a majority");
+        site.start(2);
+        site.runFor(10);
+        assertThat(site.status().groups()).extracting(GroupStatus::leader).containsOnly(0);
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("force-rejoin --group 4"));
+
+        site.admin("force-rejoin", Order.forGroup(null));
+
+        site.awaitStatus(status -> status.groups().stream().allMatch(group -> group.leader() != 0));
+        assertThat(site.create(2, "berth")).extracting(ShareEntry::id).containsExactly(2);
+    }
+
+    @Test
+    void aForcedDirectoryGoesOnFromTheNewestCopyAndReusesNoShareId() {
+        var site = Site.running(1, 3, "", "", "");
+        site.create(2, "yard", "berth");
+        site.runFor(1);
+        int holder = site.status().groups().get(0).leader();
+        site.crash(holder);
+        site.wipe(holder);
+        site.start(holder);
+        site.runFor(3);
+
+        site.admin("force-rejoin", Order.forGroup(0));
+
+        assertThat(site.create(2, "gate")).extracting(ShareEntry::id).containsExactly(3);
+        assertThat(site.list(3)).containsExactly("berth", "gate", "yard");
+    }
+
+    @Test
+    void aBirthFromTheFutureIsNotFenced() {
+        var site = Site.ofThree();
+
+        assertThat(site.fence(2, 1_000)).isEqualTo(6);
+        assertThatThrownBy(() -> site.fence(2, Long.MAX_VALUE)).hasMessageContaining("future");
+    }
+
+    @Test
+    void aNewGroupTakesNoIdThatWasResolvedBeforeIt() throws IOException {
+        var site = Site.ofThree();
+        site.fence(2, 1_234);
+
+        site.admin("grow", Order.forGroups(7));
+        site.settle();
+
+        assertThat(site.savedDirectory(3).layout().group(7).bornAfter()).isEqualTo(1_234);
+    }
+
+    @Test
+    void aClusterServesNothingUntilItsRestoreHasFinished() {
+        var site = Site.ofThree();
+        long backupTime = Micros.ofSeconds(1_000_000);
+        site.admin("begin-restore", Order.forBackup(5, backupTime));
+        List<ShareEntry> yard = site.create(1, Origin.RESTORING_PREFIX + "yard");
+
+        assertThatThrownBy(() -> site.find(2, "yard")).hasMessageContaining("hawser restore");
+        assertThatThrownBy(() -> site.create(2, "berth")).hasMessageContaining("hawser restore");
+        assertThatThrownBy(() -> site.list(2)).hasMessageContaining("hawser restore");
+        assertThatThrownBy(() -> site.admin("begin-restore", Order.forBackup(6, 1)))
+                .hasMessageContaining("already has shares");
+
+        site.admin("finish-restore", Order.forBackup(5, backupTime));
+
+        assertThat(site.find(3, "yard")).isEqualTo(yard);
+        assertThat(site.fence(3, backupTime)).isEqualTo(6);
+        assertThatThrownBy(() -> site.find(3, Origin.RESTORING_PREFIX + "yard")).hasMessageContaining("no restore");
+    }
+}
