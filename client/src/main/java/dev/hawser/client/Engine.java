@@ -132,6 +132,10 @@ final class Engine implements Connection.Listener, Views.Listener {
         if (problem.code() == Problem.Code.WRONG_CLUSTER) {
             LOG.error("This connection is closed for good, as its copies are of another cluster. {}", problem.text());
             close(problem);
+        } else if (problem.code() == Problem.Code.MALFORMED) {
+            LOG.warn("{}", problem.text());
+            requests.failIf(
+                    request -> request instanceof ToGateway.Resolve resolve && ids.liesFarAhead(resolve.id()), problem);
         } else if (Problems.toRefusal(problem) == RefusalReason.DENIED
                 || problem.code() == Problem.Code.WRONG_VERSION) {
             // Once it has worked, a new token or another gateway may yet make it work again.

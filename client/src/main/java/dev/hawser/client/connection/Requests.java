@@ -7,9 +7,11 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that await their one reply. Each is repeated in every new session, and after a passing problem. */
@@ -65,6 +67,16 @@ public final class Requests {
         } else {
             request.cancel();
             request.onFailure.accept(failed.problem());
+        }
+    }
+
+    /** Fails the requests that are suspected of having cost a session, so that they don't cost the next one too. */
+    public void failIf(Predicate<ToGateway> suspect, Problem problem) {
+        for (Request request : List.copyOf(byNumber.values())) {
+            if (suspect.test(request.message)) {
+                request.cancel();
+                request.onFailure.accept(problem);
+            }
         }
     }
 

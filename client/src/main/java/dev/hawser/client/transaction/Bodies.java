@@ -120,7 +120,7 @@ public final class Bodies {
             if (!knownToLoop && run instanceof Run.Settled settled) {
                 endHere(settled.ending());
             } else if (!inbox.post(() -> calls.onRun(call, run)) && !knownToLoop) {
-                endHere(calls.unreachable(call));
+                endHere(calls.refusalAfterClose(call));
             }
         }
 
@@ -177,7 +177,7 @@ public final class Bodies {
 
         Ending await() {
             if (admit()) {
-                runAndHandOver();
+                runUnlessInterrupted();
             }
             boolean interrupted = false;
             Ending result;
@@ -196,6 +196,15 @@ public final class Bodies {
                 thread.interrupt();
             }
             return result;
+        }
+
+        /** Sending for a thread that will not wait would only make an unknown outcome. */
+        private void runUnlessInterrupted() {
+            if (thread.isInterrupted()) {
+                endHere(call.refused(RefusalReason.UNAVAILABLE, "Its thread had been interrupted."));
+            } else {
+                runAndHandOver();
+            }
         }
 
         @Override

@@ -16,7 +16,10 @@ import dev.hawser.kernel.wire.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One call of {@code transact}. The loop and the thread that runs the body take turns with it: the loop hands it over
@@ -48,6 +51,7 @@ final class Call {
         void end(Ending ending);
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Call.class);
     private static final long ANSWER_MICROS = Micros.ofMillis(100);
 
     final TxId id;
@@ -68,7 +72,7 @@ final class Call {
     // The rest belongs to the loop.
     Stage stage = Stage.RUNNING;
     long stageSinceMicros;
-    boolean reported;
+    private boolean reported;
 
     /** How long its slowest run took, the wait for a thread included. */
     long runMicros;
@@ -128,6 +132,25 @@ final class Call {
 
     boolean holdsTurn() {
         return turn != null && turn.isHeld();
+    }
+
+    /** Tells the caller, unless it has been told already. */
+    void report(Ending ending) {
+        if (!reported) {
+            reported = true;
+            caller.end(ending);
+        }
+    }
+
+    void tellDurable() {
+        LongConsumer listener = options.durableListener();
+        try {
+            if (listener != null) {
+                listener.accept(commitTime);
+            }
+        } catch (RuntimeException failure) {
+            LOG.error("The listener for the durability of transaction {} failed", publicId, failure);
+        }
     }
 
     @SuppressWarnings("NullAway") // The value is of the body's type, which may include null.

@@ -7,7 +7,6 @@ import dev.hawser.RefusalReason;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.client.connection.Alarm;
 import dev.hawser.client.connection.Connection;
-import dev.hawser.client.connection.Problems;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.client.view.View;
@@ -16,17 +15,13 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The calls in progress, on the loop. {@link Call.Stage} lists what each can be waiting for.
@@ -34,7 +29,6 @@ import org.slf4j.LoggerFactory;
  * <p>Nothing here is done for every call in progress, except by one coarse sweep, which stands in for a timer each.
  */
 public final class Calls {
-    private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
     private static final long SWEEP_MICROS = Micros.ofMillis(50);
     private static final long LEAST_SWEEP_GAP_MICROS = Micros.ofMillis(5);
 
@@ -62,7 +56,7 @@ public final class Calls {
         this.views = views;
         this.ids = ids;
         sweeper = new Alarm(loop, this::sweep);
-        sender = new Sender(connection);
+        sender = new Sender(connection, views);
     }
 
     void onRun(Call call, Run run) {
@@ -92,14 +86,14 @@ public final class Calls {
         }
         enter(call, Stage.COMMITTED);
         call.commitTime = committed.time();
-        tellDurable(call);
+        call.tellDurable();
         if (ViewWaits.holds(views.latest(), call)) {
             end(call, call.committed(true));
         } else {
             // Its lines stay held until the view has the commit, or the next in line would read the old values.
             viewWaits.awaitCommit(call);
             if (!call.options.awaitsView()) {
-                report(call, call.committed(false));
+                call.report(call.committed(false));
             }
         }
         sendUnsent();
@@ -187,20 +181,16 @@ public final class Calls {
         if (call.stage == Stage.DONE) {
             return;
         }
-        if (call.stage == Stage.COMMITTED) {
-            end(call, call.committed(false));
-        } else if (call.stage == Stage.SENT && !call.submission().attempt.writesNothing()) {
+        Ending ending = Setbacks.lastWord(call, connection);
+        if (ending.outcome() instanceof Outcome.Unknown) {
             ids.onUnknown(call.id, loop.random());
-            end(call, Ending.of(new Outcome.Unknown<>(call.publicId)));
-        } else if (connection.state() == ConnectionState.CLOSED) {
-            end(call, unreachable(call));
-        } else if (call.stage == Stage.SENT || (call.stage == Stage.UNSENT && !connection.isUp())) {
-            end(call, call.refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline."));
-        } else if (call.stage == Stage.UNSENT || (call.stage == Stage.RUNNING && call.runs == 1)) {
-            end(call, call.refused(RefusalReason.OVERLOADED, "Its deadline passed before it could be sent."));
-        } else {
-            end(call, call.aborted(call.obstacle));
         }
+        end(call, ending);
+    }
+
+    /** Refuses a call that came too late for the loop. Any thread may call it. */
+    Ending refusalAfterClose(Call call) {
+        return Setbacks.unreachable(call, connection);
     }
 
     private void onReady(Call call, Run.Ready ready) {
@@ -208,7 +198,7 @@ public final class Calls {
         call.value = ready.value();
         if (ready.submission().touchesNothing() && connection.state() != ConnectionState.CLOSED) {
             call.commitTime = ready.draft().snapshotTime();
-            tellDurable(call);
+            call.tellDurable();
             end(call, call.committed(true));
         } else if (sender.retain(call, ready.submission())) {
             place(call, false);
@@ -241,7 +231,7 @@ public final class Calls {
 
     private boolean endIfHopeless(Call call, Draft draft) {
         ShareHandle closed = draft.closedShare();
-        Ending refusal = refusalOf(call);
+        Ending refusal = Setbacks.refusalOf(call, connection);
         if (refusal != null) {
             end(call, refusal);
         } else if (closed != null && views.latest().holds(closed.name())) {
@@ -254,30 +244,6 @@ public final class Calls {
             return false;
         }
         return true;
-    }
-
-    private @Nullable Ending refusalOf(Call call) {
-        if (!connection.isAnswering()) {
-            return unreachable(call);
-        }
-        for (ShareHandle share : call.submission().shares) {
-            if (connection.isUnavailable(share.id())) {
-                return call.refused(
-                        RefusalReason.UNAVAILABLE,
-                        "Share '" + share.name() + "' is unavailable: its group has no majority, or is cut off from "
-                                + "this gateway. The cluster's status tells which.");
-            }
-        }
-        return null;
-    }
-
-    /** Refuses a call for want of a connection. Any thread may call it. */
-    Ending unreachable(Call call) {
-        Problem trouble = connection.trouble();
-        RefusalReason reason =
-                Problems.toRefusal(trouble) == RefusalReason.DENIED ? RefusalReason.DENIED : RefusalReason.UNAVAILABLE;
-        return call.refused(
-                connection.state() == ConnectionState.CLOSED ? RefusalReason.CLOSED : reason, trouble.text());
     }
 
     private void send(Call call) {
@@ -398,7 +364,7 @@ public final class Calls {
     }
 
     private boolean endIfRefused(Call call) {
-        Ending refusal = refusalOf(call);
+        Ending refusal = Setbacks.refusalOf(call, connection);
         if (refusal != null) {
             end(call, refusal);
         }
@@ -427,31 +393,13 @@ public final class Calls {
         byId.remove(call.id);
         release(call);
         sender.release(call);
-        report(call, ending);
+        call.report(ending);
     }
 
     private void release(Call call) {
         lines.leave(call);
         if (call.turn != null && call.turn.end()) {
             connection.send(new ToGateway.EndTurn(call.id));
-        }
-    }
-
-    private static void report(Call call, Ending ending) {
-        if (!call.reported) {
-            call.reported = true;
-            call.caller.end(ending);
-        }
-    }
-
-    private static void tellDurable(Call call) {
-        LongConsumer listener = call.options.durableListener();
-        try {
-            if (listener != null) {
-                listener.accept(call.commitTime);
-            }
-        } catch (RuntimeException failure) {
-            LOG.error("The listener for the durability of transaction {} failed", call.publicId, failure);
         }
     }
 }

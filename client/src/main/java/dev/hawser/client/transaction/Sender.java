@@ -2,6 +2,7 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.transaction.Call.Stage;
+import dev.hawser.client.view.Views;
 import dev.hawser.kernel.runtime.Micros;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -21,11 +22,13 @@ final class Sender {
     private static final long AFTER_REFUSAL_MICROS = Micros.ofMillis(250);
 
     private final Connection connection;
+    private final Views views;
     private final Set<Call> unsent = new LinkedHashSet<>();
     private int sentCount;
     private long retainedBytes;
 
-    Sender(Connection connection) {
+    Sender(Connection connection, Views views) {
+        this.views = views;
         this.connection = connection;
     }
 
@@ -82,6 +85,6 @@ final class Sender {
     }
 
     private boolean hasRoom() {
-        return sentCount < MAX_SENT && connection.isUp() && !connection.isCongested();
+        return sentCount < MAX_SENT && views.areAllInSession() && connection.isUp() && !connection.isCongested();
     }
 }

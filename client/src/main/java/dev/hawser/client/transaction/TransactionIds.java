@@ -2,6 +2,7 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.TransactionId;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +17,7 @@ import java.util.random.RandomGenerator;
 public final class TransactionIds {
     private static final int MAX_UNUSED = 250_000;
     private static final int MAX_REMEMBERED = 10_000;
+    private static final long FAR_AHEAD_MICROS = Micros.ofSeconds(60);
 
     private final Set<Long> ownOrigins = new LinkedHashSet<>();
     private final Set<TxId> unused = new LinkedHashSet<>();
@@ -43,6 +45,11 @@ public final class TransactionIds {
         TxId id = mint();
         remember(unused, id, MAX_UNUSED);
         return toPublic(id);
+    }
+
+    /** Tells whether the id claims a birth long after any time heard of, as a mistyped one may. */
+    public boolean liesFarAhead(TxId id) {
+        return id.birth() - loggedTime > FAR_AHEAD_MICROS;
     }
 
     public static TxId toKernel(TransactionId id) {

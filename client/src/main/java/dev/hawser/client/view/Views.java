@@ -6,11 +6,11 @@ import dev.hawser.client.connection.Connection;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class Views {
     /** A session's first message may have 16 KB. This leaves room for all but the token and the shares. */
     private static final int HELLO_BYTES = 16_000;
-
-    private static final int MAX_ID_BYTES = 5;
 
     private final Connection connection;
     private final Inbox inbox;
@@ -69,12 +67,18 @@ public final class Views {
         return latest;
     }
 
+    /** Tells whether the session has every share that is open here. */
+    public boolean areAllInSession() {
+        return adrift.isEmpty();
+    }
+
     /** Resumes as many shares as fit in the message, and sets the rest adrift. */
     public ToGateway.Hello hello(long cluster, String token) {
-        int room = (HELLO_BYTES - token.getBytes(StandardCharsets.UTF_8).length) / MAX_ID_BYTES;
+        var measured = new ByteWriter().writeString(token);
         resumed = new ArrayList<>();
         for (LiveShare share : byId.values()) {
-            if (share.standing == Standing.CURRENT && resumed.size() < room) {
+            if (share.standing == Standing.CURRENT && measured.size() < HELLO_BYTES) {
+                measured.writeVarint(share.handle.id());
                 resumed.add(share.handle.id());
             } else {
                 share.standing = Standing.ADRIFT;

@@ -1,0 +1,198 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.TransactionId;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ConnectionTest extends ClientStory {
+    @Test
+    void aNewSessionResumesFromTheViewAndRepeatsWhatWasAsked() {
+        var listing = client.listAsync("y");
+        int request = gateway.take(ToGateway.ListShares.class).request();
+
+        ToGateway.Hello hello = reconnect();
+
+        assertThat(hello).isEqualTo(new ToGateway.Hello(1, ScriptedGateway.CLUSTER, "", 100, List.of(YARD, BERTH)));
+        assertThat(gateway.dialled).containsExactlyInAnyOrder("a:1", "b:1");
+        assertThat(gateway.take(ToGateway.ListShares.class).request()).isEqualTo(request);
+        gateway.send(new ToProcess.ShareNames(request, List.of("yard")));
+        assertThat(done(listing)).containsExactly("yard");
+    }
+
+    @Test
+    void commitsAreRefusedWithinTwoSecondsOfASilentCutAndReadsGoOn() {
+        List<ConnectionState> states = new ArrayList<>();
+        client.watchState(loop, states::add);
+        loop.passMillis(250);
+        gateway.answering = false;
+        loop.passMillis(1_999);
+
+        assertThat(done(rewriteSlot("!"))).isInstanceOf(Outcome.Refused.class);
+        assertNothingSubmitted();
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full");
+
+        gateway.answering = true;
+        loop.passMillis(3_000);
+        assertThat(states)
+                .containsExactly(ConnectionState.CONNECTED, ConnectionState.DISCONNECTED, ConnectionState.CONNECTED);
+    }
+
+    @Test
+    void framesAloneDoNotHideACutOnTheWayOut() {
+        gateway.answering = false;
+        for (int time = 101; time <= 114; time++) {
+            gateway.send(entry(YARD, time, foreign(time), put("slot", "x")), end(time));
+            loop.passMillis(100);
+        }
+        loop.passMillis(500);
+        assertThat(client.state()).isEqualTo(ConnectionState.DISCONNECTED);
+    }
+
+    @Test
+    void aLargeFrameThatKeepsComingKeepsItsLink() {
+        gateway.answering = false;
+        for (int i = 0; i < 20; i++) {
+            gateway.send(section(YARD, Section.Kind.NET_CHANGE, put("key" + i, "x")));
+            loop.passMillis(400);
+        }
+        assertThat(gateway.dialled).hasSize(1);
+        assertThat(client.state()).isEqualTo(ConnectionState.CONNECTED);
+    }
+
+    @Test
+    void aProcessThatWasPausedDoesNotBlameItsGateway() {
+        loop.freezeMillis(60_000);
+        loop.passMillis(1_000);
+        assertThat(gateway.dialled).hasSize(1);
+        assertThat(client.state()).isEqualTo(ConnectionState.CONNECTED);
+    }
+
+    @Test
+    void aCommitWaitsOutABriefReconnect() {
+        gateway.breakLink();
+        var call = rewriteSlot("!");
+        assertNothingSubmitted();
+        loop.passMillis(100);
+
+        commit(submitted(), 101);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void anUnavailableShareRefusesItsCommitsAndSendsTheProcessToAnotherGatewayEverMoreRarely() {
+        gateway.unavailable = List.of(YARD);
+        loop.passMillis(250);
+
+        assertThat(client.state()).isEqualTo(ConnectionState.DEGRADED);
+        assertThat(done(rewriteSlot("!")))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.message()).contains("'yard'"));
+        client.runAsync(tx -> write(tx, "berth", "slot", "x"));
+        submitted();
+
+        loop.passMillis(2_000);
+        assertThat(gateway.dialled).hasSize(2);
+        loop.passMillis(30_000);
+        assertThat(gateway.dialled).hasSizeBetween(4, 6);
+    }
+
+    @Test
+    void learnedGatewaysAreOnlyAFallback() {
+        gateway.advertised = List.of("a:1", "learned:1");
+        reconnect();
+        loop.passMillis(2_000);
+        gateway.dialled.clear();
+        gateway.down.addAll(List.of("a:1", "b:1"));
+
+        gateway.breakLink();
+        loop.passMillis(1_000);
+
+        assertThat(gateway.dialled).hasSize(3).endsWith("learned:1");
+    }
+
+    @Test
+    void learnedGatewaysCanBeRuledOut() {
+        client.close();
+        gateway.advertised = List.of("learned:1");
+        client = start(List.of("proxy:1"), false);
+        gateway.down.add("proxy:1");
+
+        gateway.breakLink();
+        loop.passMillis(10_000);
+
+        assertThat(gateway.dialled).doesNotContain("learned:1").hasSizeBetween(10, 40);
+    }
+
+    @Test
+    void theWrongClusterEndsTheConnectionForGood() {
+        gateway.send(new ToProcess.Goodbye(problem(Problem.Code.WRONG_CLUSTER)));
+        loop.passMillis(5_000);
+
+        assertThat(client.state()).isEqualTo(ConnectionState.CLOSED);
+        assertThat(gateway.dialled).hasSize(1);
+        assertThatThrownBy(() -> done(rewriteSlot("!")).orThrow()).hasMessageContaining("as scripted");
+    }
+
+    @Test
+    void aNewTokenIsPassedOnOnce() {
+        token = "second";
+        loop.passMillis(20_000);
+        assertThat(gateway.take(ToGateway.Renew.class).token()).isEqualTo("second");
+    }
+
+    @Test
+    void resolvingIsRepeatedWhileAGroupIsAwayAndUnknownAtTheDeadline() {
+        var resolving = client.resolveAsync(client.newTransactionId());
+        int request = gateway.take(ToGateway.Resolve.class).request();
+        gateway.send(new ToProcess.Failed(request, problem(Problem.Code.UNAVAILABLE)));
+        loop.passMillis(500);
+        gateway.take(ToGateway.Resolve.class);
+
+        loop.passMillis(9_500);
+        assertThat(done(resolving)).isEqualTo(new Resolution.Unknown());
+    }
+
+    @Test
+    void aMistypedIdFailsItsCallWithoutCostingSessionAfterSession() {
+        var resolving = client.resolveAsync(new TransactionId(0, 1, Long.MAX_VALUE / 2));
+        gateway.take(ToGateway.Resolve.class);
+        gateway.send(new ToProcess.Goodbye(problem(Problem.Code.MALFORMED)));
+        loop.passMillis(500);
+
+        assertThat(resolving).isCompletedExceptionally();
+        assertThat(gateway.takeAll(ToGateway.Resolve.class)).isEmpty();
+    }
+
+    @Test
+    void closingEndsEveryCallWithWhatIsKnownOfIt() {
+        var sent = rewriteSlot("1");
+        submitted();
+        var inLine = rewriteSlot("2");
+        var listing = client.listAsync("");
+        loop.settle();
+
+        client.close();
+
+        assertThat(done(sent)).isInstanceOf(Outcome.Unknown.class);
+        assertThat(done(inLine)).isInstanceOf(Outcome.Refused.class);
+        assertThat(done(rewriteSlot("3"))).isInstanceOf(Outcome.Refused.class);
+        assertThat(listing).isCompletedExceptionally();
+    }
+
+    @Test
+    void blockingWhereTheLoopRunsFailsClearly() {
+        assertThatThrownBy(() -> client.open("yard")).hasMessageContaining("asynchronous");
+    }
+}

@@ -1,0 +1,209 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Outcome;
+import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ContentionTest extends ClientStory {
+    private static final Claim READS_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.READ);
+    private static final Claim WRITES_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.WRITE);
+
+    @Test
+    void aLoserQueuesWithItsRankAndRerunsOnTheViewThatItsTurnBrings() {
+        var call = rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        ToGateway.AskTurn ask = asked();
+        assertThat(ask.rank()).isEqualTo(7);
+        assertThat(ask.claims()).containsExactly(READS_SLOT, WRITES_SLOT);
+        assertNothingSubmitted();
+
+        gateway.send(entry(YARD, 101, foreign(1), put("slot", "theirs")), end(101), grantOf(ask));
+        Attempt second = submitted();
+        assertThat(second.number()).isEqualTo(2);
+        assertThat(second.rank()).isEqualTo(7);
+        commit(second, 102);
+
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, true, "theirs"));
+        assertThat(gateway.takeAll(ToGateway.EndTurn.class)).isEmpty();
+    }
+
+    @Test
+    void aDoomedAttemptIsNotSentExceptUnderATurn() {
+        client.runAsync(tx -> {
+            write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");
+            long time = 100L + tx.attempt();
+            gateway.send(entry(YARD, time, foreign(time), put("slot", "theirs" + time)), end(time));
+        });
+        assertNothingSubmitted();
+
+        gateway.send(grantOf(asked()));
+
+        assertThat(submitted().number()).isEqualTo(1);
+    }
+
+    @Test
+    void theLeaseCoversASlowBodyAndDoublesWhenATurnIsLost() {
+        client.runAsync(tx -> {
+            write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");
+            loop.freezeMillis(200);
+        });
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        ToGateway.AskTurn first = asked();
+        assertThat(first.leaseMicros()).isBetween(400_000L, 600_000L);
+
+        gateway.send(grantOf(first));
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+
+        assertThat(asked().leaseMicros()).isEqualTo(2 * first.leaseMicros());
+    }
+
+    @Test
+    void aTurnAlsoClaimsWhatEarlierRunsLostOnAndReadsWhatWasWrittenBlindly() {
+        client.runAsync(tx -> write(tx, "yard", tx.attempt() == 1 ? "slot" : "other", "x"));
+        deny(submitted(), Denial.Reason.BLOCKED, 7);
+        gateway.send(grantOf(asked()));
+        Attempt second = submitted();
+        gateway.send(new ToProcess.Denied(second.id(), 2, 7, Denial.of(Denial.Reason.ABANDONED)));
+
+        assertThat(asked().claims())
+                .containsExactlyInAnyOrder(READS_SLOT, WRITES_SLOT, new Claim(YARD, Key.of("other"), Claim.Mode.WRITE));
+    }
+
+    @Test
+    void aWideTransactionClaimsRanges() {
+        client.runAsync(tx -> {
+            for (int i = 0; i < 5_000; i++) {
+                read(tx, "berth", "key" + i);
+            }
+            write(tx, "yard", "slot", "x");
+        });
+        deny(submitted(), Denial.Reason.BLOCKED, 7);
+
+        assertThat(asked().claims())
+                .hasSize(3)
+                .anyMatch(claim -> claim.share() == BERTH && claim.span().contains(Key.of("key999")));
+    }
+
+    @Test
+    void aRerunThatThrowsGivesItsTurnBack() {
+        var call = client.runAsync(tx -> {
+            if (tx.attempt() > 1) {
+                throw new IllegalStateException("too late");
+            }
+            write(tx, "yard", "slot", "x");
+        });
+        deny(submitted(), Denial.Reason.BLOCKED, 7);
+        gateway.send(grantOf(asked()));
+
+        gateway.take(ToGateway.EndTurn.class);
+        assertThat(call).isCompletedExceptionally();
+    }
+
+    @Test
+    void aTurnIsAskedForAgainInANewSessionAndTheDeadlineNamesTheConflict() {
+        var call = rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        ToGateway.AskTurn first = asked();
+        reconnect();
+        assertThat(asked().rank()).isEqualTo(7);
+        gateway.send(grantOf(first));
+        assertNothingSubmitted();
+
+        loop.passMillis(9_800);
+
+        gateway.take(ToGateway.EndTurn.class);
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContainingAll("CONFLICT", "'rewrite'", "yard");
+    }
+
+    @Test
+    void aProcessRunsItsOwnWritersOfOneKeyOneAfterAnother() {
+        for (String suffix : List.of("1", "2", "3", "4")) {
+            rewriteSlot(suffix);
+        }
+        for (int time = 101; time <= 104; time++) {
+            commit(submitted(), time);
+        }
+
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full1234");
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isEmpty();
+    }
+
+    @Test
+    void onlyOneOfAProcessQueuesAtTheLeaderAndTheNextStartsWithoutARank() {
+        client.runAsync(tx -> write(tx, "yard", "slot", "1"));
+        client.runAsync(tx -> write(tx, "yard", "slot", "2"));
+        List<ToGateway.Submit> blind = gateway.takeAll(ToGateway.Submit.class);
+        assertThat(blind).hasSize(2);
+        blind.forEach(submit -> deny(submit.attempt(), Denial.Reason.BLOCKED, 7));
+
+        gateway.send(grantOf(asked()));
+
+        assertThat(gateway.takeAll(ToGateway.Submit.class))
+                .extracting(submit -> submit.attempt().rank())
+                .containsExactly(7L, 0L);
+    }
+
+    @Test
+    void transfersAmongFewKeysNeitherDeadlockNorReachTheLeaderInConflict() {
+        var random = new Random(1);
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            String from = "key" + random.nextInt(5);
+            String to = "key" + random.nextInt(5);
+            calls.add(client.runAsync(tx -> {
+                write(tx, "yard", from, read(tx, "yard", from) + "-");
+                write(tx, "yard", to, read(tx, "yard", to) + "+");
+            }));
+        }
+        int time = 100;
+        for (var sent = gateway.takeAll(ToGateway.Submit.class);
+                !sent.isEmpty();
+                sent = gateway.takeAll(ToGateway.Submit.class)) {
+            for (ToGateway.Submit submit : sent) {
+                commit(submit.attempt(), ++time);
+            }
+        }
+
+        assertThat(calls).allMatch(CompletableFuture::isDone);
+        int marks = 0;
+        for (int i = 0; i < 5; i++) {
+            marks += read(client.snapshot(), "yard", "key" + i).length() - "absent".length();
+        }
+        assertThat(marks).isEqualTo(400);
+    }
+
+    @Test
+    void aCallThatEndsUnknownLetsTheNextInLineGo() {
+        client.runAsync(
+                TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)), tx -> write(tx, "yard", "slot", "x"));
+        submitted();
+        rewriteSlot("!");
+        assertNothingSubmitted();
+
+        loop.passMillis(1_000);
+
+        submitted();
+    }
+
+    private ToGateway.AskTurn asked() {
+        return gateway.take(ToGateway.AskTurn.class);
+    }
+
+    private static ToProcess grantOf(ToGateway.AskTurn ask) {
+        return new ToProcess.TurnGranted(ask.id(), ask.request(), ask.rank());
+    }
+}

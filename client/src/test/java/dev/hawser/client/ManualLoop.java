@@ -1,0 +1,61 @@
+package dev.hawser.client;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A loop whose clock moves only when a test says so. */
+final class ManualLoop implements Loop {
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::atMicros).thenComparingLong(Task::number));
+    private final RandomGenerator random = new SplittableRandom(7);
+    private long nowMicros;
+    private long lastNumber;
+
+    private record Task(long atMicros, long number, Runnable body) {}
+
+    @Override
+    public long nowMicros() {
+        return nowMicros;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public Timer schedule(long delayMicros, Runnable body) {
+        var task = new Task(nowMicros + delayMicros, ++lastNumber, body);
+        tasks.add(task);
+        return () -> tasks.remove(task);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    void settle() {
+        passMillis(0);
+    }
+
+    void passMillis(long millis) {
+        long end = nowMicros + Micros.ofMillis(millis);
+        while (!tasks.isEmpty() && tasks.element().atMicros <= Math.max(end, nowMicros)) {
+            Task task = tasks.remove();
+            nowMicros = Math.max(nowMicros, task.atMicros);
+            task.body.run();
+        }
+        nowMicros = Math.max(end, nowMicros);
+    }
+
+    /** Moves the clock without running anything, as when the process is stopped or a task is slow. */
+    void freezeMillis(long millis) {
+        nowMicros += Micros.ofMillis(millis);
+    }
+}

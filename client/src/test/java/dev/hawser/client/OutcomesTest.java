@@ -1,0 +1,252 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.ShareNotOpenException;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutcomesTest extends ClientStory {
+    @Test
+    void aCommitIsReportedOnceTheViewHoldsIt() {
+        var call = rewriteSlot("!");
+        Attempt attempt = submitted();
+        assertThat(attempt.snapshot()).isEqualTo(100);
+        assertThat(attempt.parts().get(0).reads()).containsExactly(Key.of("slot"));
+
+        gateway.send(new ToProcess.Committed(attempt.id(), 1, 105), end(104));
+        assertThat(call).isNotDone();
+        gateway.send(end(105));
+
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, true, "full"));
+    }
+
+    @Test
+    void aKnownCommitIsReportedByTheDeadlineThoughTheViewIsStuck() {
+        var call = rewriteSlot("!");
+        gateway.send(new ToProcess.Committed(submitted().id(), 1, 105));
+        loop.passMillis(10_000);
+
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, false, "full"));
+    }
+
+    @Test
+    void aCommitThatTheViewStillHasInDoubtIsNotInIt() {
+        var call = rewriteSlot("!");
+        TxId id = submitted().id();
+        gateway.send(entry(YARD, 101, id, doubt(id, "slot")), new ToProcess.Committed(id, 1, 101), end(110));
+        assertThat(call).isNotDone();
+
+        gateway.send(entry(YARD, 111, id, settle(id), put("slot", "full!")), end(111));
+        assertThat(call).isDone();
+    }
+
+    @Test
+    void durabilityAloneCanBeAskedFor() {
+        List<Long> durableAt = new ArrayList<>();
+        var options = TransactionOptions.DEFAULT.untilDurable().onDurable(durableAt::add);
+        var call = client.runAsync(options, tx -> write(tx, "yard", "slot", "x"));
+        gateway.send(new ToProcess.Committed(submitted().id(), 1, 105));
+
+        assertThat(call).isDone();
+        assertThat(durableAt).containsExactly(105L);
+    }
+
+    @Test
+    void theSameAttemptIsSentAfterAReconnectAndARefusalOfThatCopyProvesNothing() {
+        var call = rewriteSlot("!");
+        Attempt attempt = submitted();
+        reconnect();
+        assertThat(gateway.take(ToGateway.Submit.class).encode()).isEqualTo(new ToGateway.Submit(attempt).encode());
+
+        gateway.send(new ToProcess.Refused(attempt.id(), 1, problem(Problem.Code.OVERLOADED)));
+        loop.passMillis(9_800);
+        assertThat(done(call)).isInstanceOf(Outcome.Unknown.class);
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).isNotEmpty();
+
+        reconnect();
+        loop.passMillis(5_000);
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void aRefusalOfTheOnlyCopyIsFinal() {
+        var call = rewriteSlot("!");
+        gateway.send(new ToProcess.Refused(submitted().id(), 1, problem(Problem.Code.FORBIDDEN)));
+
+        assertThat(done(call)).isEqualTo(new Outcome.Refused<>(done(call).id(), RefusalReason.DENIED, "as scripted"));
+    }
+
+    @Test
+    void aReadOnlyTransactionIsCheckedButNeverUnknown() {
+        var call = client.transactAsync(tx -> read(tx, "yard", "slot"));
+        assertThat(submitted().writesNothing()).isTrue();
+        loop.passMillis(10_000);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
+    void aTransactionThatTouchesNothingCommitsAtOnce() {
+        assertThat(done(client.transactAsync(tx -> "idle"))).isInstanceOf(Outcome.Committed.class);
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void aBodyThatThrowsLeavesNothing() {
+        var call = client.runAsync(tx -> {
+            write(tx, "yard", "slot", "x");
+            throw new IllegalArgumentException("changed my mind");
+        });
+
+        assertThatThrownBy(() -> done(call)).hasRootCauseMessage("changed my mind");
+        assertNothingSubmitted();
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full");
+    }
+
+    @Test
+    void outcomesAreAcknowledgedOnlyBelowEveryUnfinishedCallAndNeverAfterAnUnknown() {
+        client.runAsync(tx -> write(tx, "yard", "lost", "x"));
+        Attempt lost = submitted();
+        TransactionId mintedEarly = client.newTransactionId();
+        gateway.send(end(200));
+        client.runAsync(tx -> write(tx, "yard", "a", "x"));
+        Attempt next = submitted();
+        assertThat(next.heardThrough()).isEqualTo(100);
+        assertThat(next.id().birth()).isEqualTo(200);
+        commit(next, 201);
+
+        loop.passMillis(10_000);
+        gateway.takeAll(ToGateway.Submit.class);
+        gateway.send(end(300));
+
+        client.runAsync(tx -> write(tx, "yard", "b", "x"));
+        Attempt afterwards = submitted();
+        assertThat(afterwards.id().origin()).isNotEqualTo(lost.id().origin());
+        assertThat(afterwards.heardThrough()).isEqualTo(300);
+        client.runAsync(TransactionOptions.DEFAULT.withId(mintedEarly), tx -> write(tx, "yard", "c", "x"));
+        assertThat(submitted().heardThrough()).isZero();
+    }
+
+    @Test
+    void anIdServesOneCall() {
+        var first = rewriteSlot("!");
+        commit(submitted(), 101);
+        TransactionId minted = client.newTransactionId();
+        client.runAsync(TransactionOptions.DEFAULT.withId(minted), tx -> write(tx, "yard", "a", "x"));
+        commit(submitted(), 102);
+
+        for (TransactionId used : List.of(done(first).id(), minted)) {
+            var again = client.runAsync(TransactionOptions.DEFAULT.withId(used), tx -> write(tx, "yard", "b", "x"));
+            assertThat(done(again)).isInstanceOf(Outcome.Refused.class);
+        }
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void sizeLimitsSayWhatToDo() {
+        String megabyte = "x".repeat(1_000_000);
+        var object = client.runAsync(tx -> write(tx, "yard", "a", megabyte + megabyte));
+        var whole = client.runAsync(tx -> {
+            for (int i = 0; i < 34; i++) {
+                write(tx, "yard", "key" + i, megabyte);
+            }
+        });
+
+        assertThatThrownBy(() -> done(object).orThrow()).hasMessageContainingAll("TOO_LARGE", "several objects");
+        assertThatThrownBy(() -> done(whole).orThrow()).hasMessageContainingAll("TOO_LARGE", "several transactions");
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void aShareOpenedAfterTheSnapshotRestartsTheBodyAndAClosedOneFailsIt() {
+        client.openAsync(List.of("gate"));
+        int request = gateway.take(ToGateway.Open.class).request();
+        client.runAsync(tx -> {
+            if (tx.attempt() == 1) {
+                gateway.send(new ToProcess.Opened(request, List.of(3)), end(101));
+            }
+            write(tx, "gate", "a", "x");
+        });
+        assertThat(submitted().snapshot()).isEqualTo(101);
+
+        yard.close();
+        assertThatThrownBy(() -> done(rewriteSlot("!"))).hasCauseInstanceOf(ShareNotOpenException.class);
+    }
+
+    @Test
+    void nestingFailsClearly() {
+        var call = client.runAsync(tx -> rewriteSlot("!"));
+        assertThatThrownBy(() -> done(call)).hasMessageContaining("nested");
+    }
+
+    @Test
+    void attemptsWaitForACongestedLinkAndThenShareOneMessage() {
+        gateway.congested = true;
+        for (int i = 0; i < 100; i++) {
+            String key = "key" + i;
+            client.runAsync(tx -> write(tx, "yard", key, "x"));
+        }
+        assertNothingSubmitted();
+        gateway.linkMessages.clear();
+
+        gateway.drain();
+
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).hasSize(100);
+        assertThat(gateway.linkMessages).hasSize(1);
+    }
+
+    @Test
+    void aFailedGuardAbortsWithoutARerun() {
+        var call = client.runAsync(tx -> Raw.writer(tx, "yard").guard(new Guard.Between(Key.of("slot"), 1, 2)));
+        deny(submitted(), Denial.Reason.GUARD_FAILED, 7);
+
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContaining("attempt 1: OUT_OF_BOUNDS");
+    }
+
+    @Test
+    void aTransactionWaitsForADoubtEvenIfItsBodySwallowsTheSignal() {
+        TxId other = foreign(1);
+        gateway.send(entry(YARD, 101, other, doubt(other, "slot")), end(101));
+        client.runAsync(tx -> {
+            try {
+                read(tx, "yard", "slot");
+            } catch (Error swallowed) {
+                write(tx, "yard", "blind", "x");
+            }
+        });
+        loop.passMillis(1_000);
+        assertNothingSubmitted();
+
+        gateway.send(entry(YARD, 102, other, settle(other)), end(102));
+        loop.passMillis(50);
+        assertThat(submitted().writesNothing()).isTrue();
+    }
+
+    @Test
+    void awaitingAChangeRerunsOnlyForWhatWasRead() {
+        var call =
+                client.transactAsync(tx -> read(tx, "yard", "slot").equals("full") ? tx.<String>awaitChange() : "free");
+        loop.settle();
+        gateway.send(entry(YARD, 101, foreign(1), put("other", "x")), end(101));
+        gateway.send(entry(YARD, 102, foreign(2), put("slot", "empty")), end(102));
+        gateway.send(new ToProcess.Committed(submitted().id(), 1, 102));
+
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, true, "free"));
+    }
+}

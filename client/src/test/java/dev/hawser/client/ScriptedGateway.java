@@ -1,0 +1,136 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The far end of a client's links. It welcomes and answers probes by itself, and leaves all else to the test. */
+final class ScriptedGateway implements Dialer {
+    static final long CLUSTER = 77;
+
+    final List<String> dialled = new ArrayList<>();
+    final Set<String> down = new HashSet<>();
+    final List<byte[]> linkMessages = new ArrayList<>();
+    List<String> advertised = List.of();
+    List<Integer> unavailable = List.of();
+    boolean answering = true;
+    boolean congested;
+    long lastProbe;
+
+    private final ManualLoop loop;
+    private final List<ToGateway> heard = new ArrayList<>();
+    private @Nullable ScriptedLink current;
+
+    ScriptedGateway(ManualLoop loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public Link dial(String address, Link.Listener listener) {
+        dialled.add(address);
+        var link = new ScriptedLink(listener);
+        current = link;
+        if (down.contains(address)) {
+            link.open = false;
+            loop.execute(() -> listener.onClosed("connection refused"));
+        }
+        return link;
+    }
+
+    /** Sends the messages as one, and lets the client react. */
+    void send(ToProcess... messages) {
+        link().deliver(messages);
+        loop.settle();
+    }
+
+    void breakLink() {
+        link().open = false;
+        link().listener.onClosed("reset");
+        loop.settle();
+    }
+
+    void drain() {
+        congested = false;
+        link().listener.onDrained();
+        loop.settle();
+    }
+
+    /** Removes and returns what has been heard of one kind. */
+    <M extends ToGateway> List<M> takeAll(Class<M> kind) {
+        loop.settle();
+        List<M> taken = heard.stream().filter(kind::isInstance).map(kind::cast).toList();
+        heard.removeIf(kind::isInstance);
+        return taken;
+    }
+
+    <M extends ToGateway> M take(Class<M> kind) {
+        List<M> taken = takeAll(kind);
+        assertThat(taken).as(kind.getSimpleName()).hasSize(1);
+        return taken.get(0);
+    }
+
+    private ScriptedLink link() {
+        return Objects.requireNonNull(current);
+    }
+
+    private final class ScriptedLink implements Link {
+        final Link.Listener listener;
+        boolean open = true;
+
+        ScriptedLink(Link.Listener listener) {
+            this.listener = listener;
+        }
+
+        void deliver(ToProcess... messages) {
+            var out = new ByteWriter();
+            for (ToProcess message : messages) {
+                message.write(out);
+            }
+            if (open) {
+                listener.onMessage(out.toArray());
+            }
+        }
+
+        @Override
+        public void send(byte[] bytes) {
+            if (!open) {
+                return;
+            }
+            linkMessages.add(bytes);
+            for (var in = new ByteReader(bytes); in.hasMore(); ) {
+                ToGateway message = ToGateway.read(in);
+                heard.add(message);
+                if (message instanceof ToGateway.Hello && answering) {
+                    loop.execute(() -> deliver(new ToProcess.Welcome(CLUSTER, 0, 50, advertised)));
+                } else if (message instanceof ToGateway.Probe probe && answering) {
+                    lastProbe = probe.number();
+                    loop.execute(() -> deliver(new ToProcess.Pulse(probe.number(), 50, unavailable)));
+                }
+            }
+        }
+
+        @Override
+        public boolean isCongested() {
+            return congested;
+        }
+
+        @Override
+        public void setReading(boolean reading) {}
+
+        @Override
+        public void close() {
+            open = false;
+        }
+    }
+}

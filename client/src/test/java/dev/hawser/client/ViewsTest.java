@@ -1,0 +1,187 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.InDoubtException;
+import dev.hawser.NoSuchShareException;
+import dev.hawser.Snapshot;
+import dev.hawser.UnavailableException;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ViewsTest extends ClientStory {
+    private static final TxId MOVE = foreign(1);
+
+    @Test
+    void aFrameShowsOnlyAtItsEndAndNeverInAHeldSnapshot() {
+        Snapshot held = client.snapshot();
+        gateway.send(entry(YARD, 101, MOVE, put("slot", "empty")));
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full");
+
+        gateway.send(entry(BERTH, 101, MOVE, put("slot", "full")), end(101));
+
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("empty");
+        assertThat(read(client.snapshot(), "berth", "slot")).isEqualTo("full");
+        assertThat(read(held, "yard", "slot")).isEqualTo("full");
+    }
+
+    @Test
+    void aLinkThatBreaksInAFrameLeavesNothingOfIt() {
+        gateway.send(section(YARD, Section.Kind.FRESH_COPY, put("other", "x")));
+
+        assertThat(reconnect().view()).isEqualTo(100);
+        gateway.send(end(101));
+
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full");
+        assertThat(read(client.snapshot(), "yard", "other")).isEqualTo("absent");
+    }
+
+    @Test
+    void aFrameThatGoesBackIsNeverShown() {
+        assertThatThrownBy(() -> gateway.send(end(99))).isInstanceOf(AssertionError.class);
+        assertThat(client.snapshot().time()).isEqualTo(100);
+    }
+
+    @Test
+    void ageRunsFromTheSendingOfTheProbeThatAFrameNames() {
+        loop.passMillis(1_000);
+        long probe = gateway.lastProbe;
+        loop.passMillis(600);
+        gateway.send(end(101));
+        assertThat(client.snapshot().age().toMillis()).isEqualTo(1_600);
+
+        gateway.send(new ToProcess.FrameEnd(102, probe));
+        Snapshot held = client.snapshot();
+        loop.passMillis(100);
+
+        assertThat(held.age().toMillis()).isEqualTo(700);
+    }
+
+    @Test
+    void aShareLeavesAtOnceAndComesBackOnlyWithItsNewCopy() {
+        yard.close();
+        assertThat(client.snapshot().holds("yard")).isFalse();
+        var reopening = client.openAsync(List.of("yard", "berth"));
+        ToGateway.Open open = gateway.take(ToGateway.Open.class);
+        assertThat(open.names()).containsExactly("yard");
+        assertThat(gateway.take(ToGateway.Close.class).share()).isEqualTo(YARD);
+
+        gateway.send(entry(YARD, 101, MOVE, put("stale", "x")), end(101));
+        assertThat(reopening).isNotDone();
+        gateway.send(new ToProcess.Opened(open.request(), List.of(YARD)));
+        gateway.send(section(YARD, Section.Kind.FRESH_COPY, put("slot", "new")), end(102));
+
+        assertThat(done(reopening).get(1)).isSameAs(berth);
+        yard.close();
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("new");
+        assertThat(read(client.snapshot(), "yard", "stale")).isEqualTo("absent");
+    }
+
+    @Test
+    void anOpenThatLosesItsLinkBeforeItsFrameIsAskedAgain() {
+        var first = client.openAsync(List.of("gate"));
+        var second = client.openAsync(List.of("gate"));
+        gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(3)));
+
+        assertThat(reconnect().shares()).containsExactly(YARD, BERTH);
+        gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(3)), end(101));
+
+        assertThat(done(first)).isEqualTo(done(second));
+    }
+
+    @Test
+    void aShareThatArrivesAfterItsOpenGaveUpIsClosedAgain() {
+        var opening = client.openAsync(List.of("gate"));
+        int request = gateway.take(ToGateway.Open.class).request();
+        loop.passMillis(10_000);
+        assertThatThrownBy(() -> done(opening)).hasCauseInstanceOf(UnavailableException.class);
+
+        gateway.send(new ToProcess.Opened(request, List.of(3)), section(3, Section.Kind.FRESH_COPY), end(101));
+
+        assertThat(gateway.take(ToGateway.Close.class).share()).isEqualTo(3);
+        assertThat(client.snapshot().holds("gate")).isFalse();
+    }
+
+    @Test
+    void aCreateSurvivesTheFailureOfAnOpenOfTheSameShare() {
+        var opening = client.openAsync(List.of("gate"));
+        client.createAsync(List.of("gate"));
+
+        gateway.send(new ToProcess.Failed(
+                gateway.take(ToGateway.Open.class).request(), problem(Problem.Code.NO_SUCH_SHARE)));
+
+        assertThatThrownBy(() -> done(opening)).hasCauseInstanceOf(NoSuchShareException.class);
+        assertThat(gateway.take(ToGateway.Open.class).create()).isTrue();
+    }
+
+    @Test
+    void aShareClosedDuringTheGreetingIsClosedAfterTheWelcome() {
+        gateway.answering = false;
+        reconnect();
+        yard.close();
+        assertThat(gateway.takeAll(ToGateway.Close.class)).isEmpty();
+
+        gateway.send(new ToProcess.Welcome(ScriptedGateway.CLUSTER, 0, 100, List.of()));
+
+        assertThat(gateway.take(ToGateway.Close.class).share()).isEqualTo(YARD);
+    }
+
+    @Test
+    void sharesThatDoNotFitTheGreetingAreOpenedAgainBeforeTheViewMoves() {
+        List<Integer> ids = IntStream.range(100_000, 106_000).boxed().toList();
+        client.openAsync(ids.stream().map(String::valueOf).toList());
+        gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), ids), end(101));
+
+        ToGateway.Hello hello = reconnect();
+        ToGateway.Open rest = gateway.take(ToGateway.Open.class);
+        assertThat(hello.encode()).hasSizeLessThan(16 << 10);
+        assertThat(hello.shares().size() + rest.names().size()).isEqualTo(6_002);
+        gateway.send(entry(YARD, 102, MOVE, put("slot", "empty")), end(102));
+        assertThat(client.snapshot().time()).isEqualTo(101);
+
+        gateway.send(
+                new ToProcess.Opened(
+                        rest.request(),
+                        rest.names().stream().map(Integer::valueOf).toList()),
+                section(105_999, Section.Kind.FRESH_COPY, put("slot", "full")),
+                end(103));
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("empty");
+        assertThat(read(client.snapshot(), "105999", "slot")).isEqualTo("full");
+    }
+
+    @Test
+    void noViewShowsACommitInOneShareWhileItIsADoubtInAnother() {
+        gateway.send(
+                entry(YARD, 101, MOVE, doubt(MOVE, "slot")), entry(BERTH, 102, MOVE, doubt(MOVE, "slot")), end(102));
+        assertThatThrownBy(() -> read(client.snapshot(), "yard", "slot")).isInstanceOf(InDoubtException.class);
+        assertThat(read(client.snapshot(), "yard", "other")).isEqualTo("absent");
+
+        gateway.send(entry(YARD, 103, MOVE, settle(MOVE), put("slot", "empty")), end(103));
+        assertThat(client.snapshot().time()).isEqualTo(102);
+        assertThat(reconnect().view()).isEqualTo(103);
+
+        gateway.send(entry(BERTH, 104, MOVE, settle(MOVE), put("slot", "full")), end(104));
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("empty");
+        assertThat(read(client.snapshot(), "berth", "slot")).isEqualTo("full");
+    }
+
+    @Test
+    void closingTheShareWithTheDoubtLetsTheViewGoOn() {
+        gateway.send(
+                entry(BERTH, 101, MOVE, doubt(MOVE, "slot")), entry(YARD, 102, MOVE, put("slot", "empty")), end(102));
+        assertThat(client.snapshot().time()).isEqualTo(100);
+
+        berth.close();
+        loop.settle();
+        gateway.send(end(103));
+
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("empty");
+    }
+}

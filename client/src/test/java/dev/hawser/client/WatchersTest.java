@@ -1,0 +1,143 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.ChangeSet;
+import dev.hawser.Changes;
+import dev.hawser.Commit;
+import dev.hawser.Subscription;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Section;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WatchersTest extends ClientStory {
+    private final Deque<Runnable> watcherThread = new ArrayDeque<>();
+    private final List<Changes> told = new ArrayList<>();
+
+    @BeforeEach
+    void watch() {
+        client.watch(watcherThread::add, (snapshot, changes) -> told.add(changes));
+        loop.settle();
+    }
+
+    @Test
+    void aWatcherStartsWithEverythingAndThenGetsWholeCommitsInOrder() {
+        gateway.send(
+                entry(YARD, 101, foreign(9), put("a", "x")),
+                entry(YARD, 103, foreign(1), put("c", "x")),
+                entry(BERTH, 101, foreign(8), put("b", "x")),
+                entry(BERTH, 103, foreign(1), put("d", "x")),
+                end(103));
+        assertThat(watcherThread).hasSize(1);
+        runWatcher();
+
+        assertThat(told).extracting(Changes::isCatchUp).containsExactly(true, false);
+        assertThat(keys(told.get(0), "yard")).containsExactly("slot");
+        List<Commit> commits = told.get(1).commits();
+        assertThat(commits).extracting(commit -> commit.id().birth()).containsExactly(8L, 9L, 1L);
+        assertThat(commits.get(2).shares()).containsExactly("yard", "berth");
+        assertThat(keys(commits.get(2), "berth")).containsExactly("d");
+    }
+
+    @Test
+    void aFrameWithoutChangesCallsNobody() {
+        runWatcher();
+        gateway.send(end(101));
+        assertThat(watcherThread).isEmpty();
+    }
+
+    @Test
+    void aWatcherThatFallsFarBehindGetsOneCatchUp() {
+        runWatcher();
+        String large = "x".repeat(500_000);
+        for (int time = 101; time <= 118; time++) {
+            gateway.send(entry(YARD, time, foreign(time), put("key" + time % 2, large + time)), end(time));
+        }
+        runWatcher();
+
+        assertThat(told).extracting(Changes::isCatchUp).containsExactly(true, true);
+        assertThat(told.get(1).shares()).containsExactly("yard");
+        assertThat(keys(told.get(1), "yard")).containsExactly("key0", "key1");
+    }
+
+    @Test
+    void aFreshCopyIsReportedAsWhatReallyDiffers() {
+        runWatcher();
+        gateway.send(section(YARD, Section.Kind.FRESH_COPY, put("new", "x"), put("slot", "full")), end(101));
+        runWatcher();
+
+        assertThat(told.get(1).isCatchUp()).isTrue();
+        assertThat(keys(told.get(1), "yard")).containsExactly("new");
+    }
+
+    @Test
+    void aCommitThatWasInDoubtIsGivenWholeAndOnce() {
+        TxId move = foreign(1);
+        TxId aborted = foreign(2);
+        runWatcher();
+        gateway.send(
+                entry(YARD, 101, move, doubt(move, "slot")), entry(YARD, 102, aborted, doubt(aborted, "b")), end(102));
+        runWatcher();
+        gateway.send(
+                entry(BERTH, 103, move, put("slot", "full")), entry(YARD, 104, aborted, settle(aborted)), end(104));
+        runWatcher();
+        gateway.send(entry(YARD, 105, move, settle(move), put("slot", "empty")), end(105));
+        runWatcher();
+
+        List<Commit> commits =
+                told.stream().flatMap(changes -> changes.commits().stream()).toList();
+        assertThat(commits).hasSize(1);
+        assertThat(commits.get(0).shares()).containsExactlyInAnyOrder("yard", "berth");
+        assertThat(keys(commits.get(0), "yard")).containsExactly("slot");
+    }
+
+    @Test
+    void theRestOfACommitThatACatchUpMayHaveHiddenIsNotPassedOffAsWhole() {
+        TxId move = foreign(1);
+        gateway.send(
+                entry(YARD, 101, move, doubt(move, "slot")),
+                section(BERTH, Section.Kind.NET_CHANGE, put("slot", "full")),
+                end(102));
+        runWatcher();
+        gateway.send(entry(YARD, 103, move, settle(move), put("slot", "empty")), end(103));
+        runWatcher();
+
+        assertThat(told).allMatch(Changes::isCatchUp);
+        assertThat(keys(told.get(told.size() - 1), "yard")).containsExactly("slot");
+    }
+
+    @Test
+    void aWatcherOutlivesItsExceptionsButNotItsSubscription() {
+        List<Long> times = new ArrayList<>();
+        Subscription subscription = client.watch(loop, (snapshot, changes) -> {
+            times.add(snapshot.time());
+            throw new IllegalStateException("as scripted");
+        });
+        loop.settle();
+        gateway.send(entry(YARD, 101, foreign(1), put("a", "x")), end(101));
+        subscription.close();
+        gateway.send(entry(YARD, 102, foreign(2), put("a", "y")), end(102));
+
+        assertThat(times).containsExactly(100L, 101L);
+    }
+
+    private void runWatcher() {
+        while (!watcherThread.isEmpty()) {
+            watcherThread.remove().run();
+        }
+    }
+
+    private static List<String> keys(ChangeSet changes, String share) {
+        return Raw.changedKeys(changes, share, KeyRange.ALL).stream()
+                .map(Key::toString)
+                .toList();
+    }
+}
