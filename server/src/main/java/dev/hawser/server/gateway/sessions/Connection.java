@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_ITEMS_PER_PACKET = 2_000_000;
+    /** A live process probes far more often. A dead one must not keep others waiting for all of a long lease. */
+    private static final long TURN_SILENCE_MICROS = Micros.ofMillis(1_500);
+
     private static final long HELLO_PATIENCE_MICROS = Micros.ofSeconds(5);
 
     private final long number;
@@ -172,6 +175,9 @@ final class Connection implements Link.Listener {
             services.counts().sessionsDropped++;
             dismiss(new Problem(Code.TRY_ELSEWHERE, "the session has been silent for too long"));
         } else if (session != null) {
+            if (silenceMicros > TURN_SILENCE_MICROS) {
+                session.endTurns();
+            }
             session.checkExpiry();
         }
     }

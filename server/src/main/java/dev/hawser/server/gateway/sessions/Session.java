@@ -129,6 +129,10 @@ final class Session implements Caller {
     void close() {
         closed = true;
         frames.close();
+        endTurns();
+    }
+
+    void endTurns() {
         services.turns().endAll(turnTaker);
     }
 

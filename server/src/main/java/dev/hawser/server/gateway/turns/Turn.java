@@ -108,9 +108,7 @@ final class Turn {
 
     void tick(long nowMicros) {
         if (!granted && isHopeless(nowMicros)) {
-            // The process must hear something. It goes ahead without a turn, and its attempt gets the real verdict.
-            announce();
-            leave();
+            forfeit();
         } else if (nowMicros - askedAtMicros >= REPEAT_MICROS) {
             askAll();
         }
@@ -125,6 +123,14 @@ final class Turn {
     private void askAll() {
         askedAtMicros = routes.loop().nowMicros();
         requests.forEach(routes::send);
+    }
+
+    /** Ends it unused. The process must hear something: it goes ahead, and its attempt gets the real verdict. */
+    void forfeit() {
+        if (!granted) {
+            announce();
+        }
+        leave();
     }
 
     /** Ends the turn everywhere. */

@@ -104,9 +104,10 @@ public final class Turns {
         return turn != null && turn.taker.caller.equals(caller) ? turn.spend(groups) : () -> {};
     }
 
+    /** Ends the turns of a session that has closed or fallen silent. */
     public void endAll(TurnTaker taker) {
         if (!taker.account.isEmpty()) {
-            turns.values().stream().filter(turn -> turn.taker == taker).toList().forEach(Turn::leave);
+            turns.values().stream().filter(turn -> turn.taker == taker).toList().forEach(Turn::forfeit);
         }
     }
 

@@ -107,9 +107,11 @@ final class VoteExchange {
         if (now - tally.askedAtMicros >= (prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : ASK_PERIOD_MICROS)) {
             ask(prepared, tally);
         }
+        // By cluster time, so that the wait does not begin again under each new leader.
+        long undecidedMicros = context.clock().now() - prepared.proposal();
         if (!prepared.isParked()
                 && !tally.parking
-                && now - tally.startedAtMicros >= context.settings().parkAfterMicros()) {
+                && undecidedMicros >= context.settings().parkAfterMicros()) {
             tally.parking = true;
             batcher.log(new Command.Park(prepared.id()), unused -> {});
         }
