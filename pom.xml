@@ -24,6 +24,7 @@
     <module>server</module>
     <module>testkit</module>
     <module>launch</module>
+    <module>metrics</module>
     <module>checker</module>
     <module>simulation</module>
     <module>torture</module>

@@ -21,6 +21,7 @@ public final class HawserBuilder {
     private Supplier<String> token = () -> "";
     private boolean tls;
     private @Nullable Path trustedCertificates;
+    private @Nullable OutcomeListener outcomeListener;
     private Executor executor = ForkJoinPool.commonPool();
     private boolean learnsGateways = true;
 
@@ -85,6 +86,12 @@ public final class HawserBuilder {
         return this;
     }
 
+    /** Tells the listener how every transaction ends, before its caller is told. */
+    public HawserBuilder onOutcome(OutcomeListener listener) {
+        this.outcomeListener = Objects.requireNonNull(listener);
+        return this;
+    }
+
     /**
      * Connects, blocking until a gateway answers.
      *
@@ -92,8 +99,10 @@ public final class HawserBuilder {
      * @throws AccessDeniedException if the cluster rejects the token
      */
     public Hawser connect() {
-        return Connector.connect(new ClientSettings(
-                addresses, deadline, connectTimeout, token, tls, trustedCertificates, executor, learnsGateways));
+        return Connector.connect(
+                new ClientSettings(
+                        addresses, deadline, connectTimeout, token, tls, trustedCertificates, executor, learnsGateways),
+                outcomeListener);
     }
 
     static Duration requirePositive(Duration duration, String what) {

@@ -2,6 +2,7 @@ package dev.hawser.client;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
+import dev.hawser.OutcomeListener;
 import dev.hawser.UnavailableException;
 import dev.hawser.net.ClientLoops;
 import dev.hawser.net.NettyDialer;
@@ -20,12 +21,12 @@ public final class Connector {
     private Connector() {}
 
     /** Starts a client, and blocks until a gateway has accepted it. */
-    public static Hawser connect(ClientSettings settings) {
+    public static Hawser connect(ClientSettings settings, @Nullable OutcomeListener outcomeListener) {
         if (NettyLoop.current() != null) {
             throw new IllegalStateException(
                     "Connecting blocks, and would stop the connection's thread on which it was called.");
         }
-        HawserClient client = start(settings);
+        HawserClient client = start(settings, outcomeListener);
         try {
             client.connected().get(ClientSettings.toMicros(settings.connectTimeout()), TimeUnit.MICROSECONDS);
             return client;
@@ -43,12 +44,12 @@ public final class Connector {
         }
     }
 
-    private static HawserClient start(ClientSettings settings) {
+    private static HawserClient start(ClientSettings settings, @Nullable OutcomeListener outcomeListener) {
         SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
         NettyLoop loop = ClientLoops.acquire();
         try {
-            var client =
-                    new HawserClient(settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null);
+            var client = new HawserClient(
+                    settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null, outcomeListener);
             client.closed().thenRun(() -> ClientLoops.release(loop));
             return client;
         } catch (RuntimeException tokenSupplierFailed) {

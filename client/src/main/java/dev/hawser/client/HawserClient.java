@@ -4,6 +4,7 @@ import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.Outcome;
+import dev.hawser.OutcomeListener;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
@@ -22,21 +23,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The one implementation of {@link Hawser}: it carries calls from the application's threads to an {@link Engine}. */
 public final class HawserClient implements Hawser {
     private static final Problem CLOSED = new Problem(Problem.Code.UNAVAILABLE, "The connection has been closed.");
 
     private final Engine engine;
+    private final Loop loop;
     private final BooleanSupplier mayBlock;
+    private final @Nullable OutcomeListener outcomeListener;
     private volatile boolean closing;
 
-    HawserClient(ClientSettings settings, Loop loop, Dialer dialer, BooleanSupplier mayBlock) {
+    HawserClient(
+            ClientSettings settings,
+            Loop loop,
+            Dialer dialer,
+            BooleanSupplier mayBlock,
+            @Nullable OutcomeListener outcomeListener) {
+        this.loop = loop;
+        this.outcomeListener = outcomeListener;
         this.mayBlock = mayBlock;
         engine = new Engine(settings, loop, dialer);
         engine.inbox.post(engine.connection::start);
@@ -47,7 +59,7 @@ public final class HawserClient implements Hawser {
      * until it is closed, and throws from every call that would block.
      */
     public static HawserClient start(ClientSettings settings, Loop loop, Dialer dialer) {
-        return new HawserClient(settings, loop, dialer, () -> false);
+        return new HawserClient(settings, loop, dialer, () -> false, null);
     }
 
     /** Completes on the loop, when a gateway first accepts the client, or rejects its token or version. */
@@ -98,13 +110,32 @@ public final class HawserClient implements Hawser {
     public <T extends @Nullable Object> Outcome<T> tryTransact(
             TransactionOptions options, Function<Transaction, T> body) {
         requireMayBlock();
-        return engine.bodies.transact(options, body);
+        long startMicros = loop.nowMicros();
+        return reported(options, startMicros, engine.bodies.transact(options, body));
     }
 
     @Override
     public <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(
             TransactionOptions options, Function<Transaction, T> body) {
-        return engine.bodies.start(options, body);
+        if (outcomeListener == null) {
+            return engine.bodies.start(options, body);
+        }
+        long startMicros = loop.nowMicros();
+        return engine.bodies.start(options, body).thenApply(outcome -> reported(options, startMicros, outcome));
+    }
+
+    private <T extends @Nullable Object> Outcome<T> reported(
+            TransactionOptions options, long startMicros, Outcome<T> outcome) {
+        if (outcomeListener != null) {
+            try {
+                outcomeListener.onOutcome(
+                        options.label(), outcome, TimeUnit.MICROSECONDS.toNanos(loop.nowMicros() - startMicros));
+            } catch (RuntimeException failure) {
+                // It must not hide from the caller that the transaction has committed.
+                LoggerFactory.getLogger(HawserClient.class).error("An outcome listener failed", failure);
+            }
+        }
+        return outcome;
     }
 
     @Override

@@ -39,8 +39,8 @@ public final class ServerMain {
                 Runtime.getRuntime().halt(FAILED);
             }
         };
-        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt.accept(failure));
         HostedServer server = HostedServer.start(config, halt);
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt.accept(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "hawser-stop"));
         log.info(
                 "Server {} listens on {} {} security, with its data in {}",

@@ -73,12 +73,16 @@ final class Requests {
                 services.catalog().find(names, open.create(), loop, found);
             } else {
                 // Those that the identity may not create must exist already, and then never cease to.
-                services.catalog()
-                        .find(
-                                uncreatable,
-                                false,
-                                loop,
-                                found.after(existing -> services.catalog().find(names, true, loop, found)));
+                Answer<List<ShareEntry>> exist = Answer.of(
+                        existing -> services.catalog().find(names, true, loop, found),
+                        problem -> found.fail(
+                                problem.code() == Code.NO_SUCH_SHARE
+                                        ? new Problem(
+                                                Code.FORBIDDEN,
+                                                "creating a share takes the write right, which the token does not grant on "
+                                                        + uncreatable)
+                                        : problem));
+                services.catalog().find(uncreatable, false, loop, exist);
             }
         }
     }

@@ -16,15 +16,21 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** A server's meters. All are read when scraped, so the commit path pays nothing for them. */
 public final class ServerMetrics implements AutoCloseable {
+    private static final int REPORT_TIMEOUT_SECONDS = 3;
+
+    private final Server server;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final JvmGcMetrics collections = new JvmGcMetrics();
+    private final ReportMeters reported = new ReportMeters(registry);
 
     public ServerMetrics(Server server, Port port, MeshCounters mesh, Map<String, NettyLoop> loops, Path data) {
+        this.server = server;
         Stream.of(
                         collections,
                         new JvmMemoryMetrics(),
@@ -47,6 +53,9 @@ public final class ServerMetrics implements AutoCloseable {
 
     /** Returns every meter in Prometheus's text format. It may block. */
     public synchronized String scrape() {
+        reported.show(server.report()
+                .completeOnTimeout(null, REPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join());
         return registry.scrape();
     }
 

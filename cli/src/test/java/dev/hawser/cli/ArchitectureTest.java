@@ -1,0 +1,140 @@
+package dev.hawser.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import dev.hawser.client.Connector;
+import dev.hawser.replication.world.FileDisk;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds the layering, and the rule that lets the simulation run the code that ships. This module sees all others. */
+class ArchitectureTest {
+    private static final JavaClasses HAWSER = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.hawser");
+
+    private static final String[] KERNEL = {"dev.hawser.kernel.."};
+    private static final String[] NET = {"dev.hawser.net.."};
+    private static final String[] API = {"dev.hawser"};
+    private static final String[] CLIENT = {"dev.hawser", "dev.hawser.client.."};
+    private static final String[] REPLICATION = {"dev.hawser.replication.."};
+    private static final String[] SERVER = {"dev.hawser.server.."};
+    private static final String HOST = "dev.hawser.server.host..";
+
+    /** The API package, Connector and FileDisk are where a client and a replica meet the real world. */
+    private static final DescribedPredicate<JavaClass> PROTOCOL_CODE = resideInAnyPackage(
+                    "dev.hawser.kernel..", "dev.hawser.client..", "dev.hawser.replication..", "dev.hawser.server..")
+            .and(DescribedPredicate.not(resideInAnyPackage(HOST).or(belongToAnyOf(Connector.class, FileDisk.class))));
+
+    private static final Pattern REAL_WORLD = Pattern.compile(String.join(
+            "|",
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode|getenv|getProperty)\\(.*",
+            "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+            "java\\.lang\\.Math\\.random\\(\\)",
+            "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+            "java\\.util\\.UUID\\.randomUUID\\(\\)",
+            "java\\.(security\\.SecureRandom|util\\.concurrent\\.ThreadLocalRandom)\\..*",
+            "java\\.lang\\.Thread\\.(<init>|start|sleep)\\(.*",
+            "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor)\\..*",
+            "java\\.util\\.concurrent\\.CompletableFuture\\.(orTimeout|completeOnTimeout|delayedExecutor)\\(.*",
+            ".*\\.parallel(Stream)?\\(\\)",
+            "java\\.nio\\.(file\\.Files|channels\\.\\w*Channel)\\..*",
+            "java\\.net\\.(\\w*Socket|InetAddress)\\..*",
+            "(io\\.netty|dev\\.hawser\\.net)\\..*"));
+
+    @Test
+    void eachLayerUsesOnlyThoseBelowIt() {
+        layer(KERNEL);
+        layer(NET, KERNEL);
+        layer(CLIENT, KERNEL, NET);
+        layer(REPLICATION, KERNEL);
+        layer(SERVER, KERNEL, NET, REPLICATION);
+    }
+
+    @Test
+    void theCheckerSharesNothingWithWhatItJudges() {
+        layer(new String[] {"dev.hawser.checker.."});
+    }
+
+    @Test
+    void benchmarksUseOnlyThePublicApi() {
+        layer(new String[] {"dev.hawser.bench.."}, API, new String[] {"dev.hawser.launch.."});
+    }
+
+    @Test
+    void theGatewayAndTheStoreMeetOnlyThroughMessages() {
+        keepApart("dev.hawser.server.gateway..", "dev.hawser.server.store..");
+        keepApart("dev.hawser.server.store..", "dev.hawser.server.gateway..");
+    }
+
+    @Test
+    void onlyReplicationKnowsTheRaftLibrary() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(REPLICATION)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.microraft..")
+                .check(HAWSER);
+    }
+
+    @Test
+    void protocolCodeIsHandedItsWorld() {
+        noClasses()
+                .that(PROTOCOL_CODE)
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "clocks, randomness, threads, files or sockets",
+                        access -> REAL_WORLD
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAPackage(HOST)
+                .check(HAWSER);
+    }
+
+    @Test
+    void protocolCodeHasNoStaticVariables() {
+        fields().that()
+                .areStatic()
+                .and()
+                .areDeclaredInClassesThat(PROTOCOL_CODE)
+                .should()
+                .beFinal()
+                .check(HAWSER);
+    }
+
+    private static void layer(String[] own, String[]... below) {
+        String[] allowed = Stream.concat(Stream.of(own), Stream.of(below).flatMap(Stream::of))
+                .toArray(String[]::new);
+        classes()
+                .that()
+                .resideInAnyPackage(own)
+                .should()
+                .onlyDependOnClassesThat(
+                        resideInAnyPackage(allowed).or(DescribedPredicate.not(resideInAnyPackage("dev.hawser.."))))
+                .check(HAWSER);
+    }
+
+    private static void keepApart(String from, String to) {
+        noClasses()
+                .that()
+                .resideInAPackage(from)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(to)
+                .check(HAWSER);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.hawser.server.host.monitor;
+
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.server.admin.ServerReport;
+import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.store.GroupReport;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a server's latest report as meters. They come and go with the server's replicas. */
+final class ReportMeters {
+    private static final double MICROS_PER_SECOND = 1e6;
+
+    private final MeterRegistry registry;
+    private final List<Meter> shown = new ArrayList<>();
+
+    ReportMeters(MeterRegistry registry) {
+        this.registry = registry;
+    }
+
+    /** Replaces the meters. Without a report there are none, which is better than old values that look new. */
+    void show(@Nullable ServerReport report) {
+        shown.forEach(registry::remove);
+        shown.clear();
+
+        if (report == null) {
+            return;
+        }
+        gauge("hawser.disk.failed", Tags.empty(), report.diskFailure() == null ? 0 : 1);
+        report.replicas().forEach(this::showReplica);
+        if (report.gateway() != null) {
+            showGateway(report.gateway());
+        }
+    }
+
+    private void showReplica(ReplicaReport replica) {
+        Tags group = Tags.of("group", Integer.toString(replica.group()));
+        ReplicaStatus status = replica.status();
+        gauge("hawser.group.leading", group, status.role() == ReplicaStatus.Role.LEADER ? 1 : 0);
+        gauge("hawser.group.rejoining", group, status.role() == ReplicaStatus.Role.REJOINING ? 1 : 0);
+        gauge("hawser.group.term", group, status.term());
+        gauge("hawser.group.applied.index", group, (double) status.appliedIndex());
+        GroupReport store = replica.store();
+        if (store != null) {
+            gauge("hawser.group.shares", group, store.shares());
+            gauge("hawser.group.objects", group, (double) store.objects());
+            gauge("hawser.group.in.doubt", group, store.undecided().size());
+            count("hawser.group.commits", group, store.commits());
+            count("hawser.group.denials", group, store.denials());
+        }
+    }
+
+    private void showGateway(GatewayReport gateway) {
+        Tags none = Tags.empty();
+        long lagMicros =
+                gateway.slowest().isEmpty() ? 0 : gateway.slowest().get(0).lagMicros();
+        gauge("hawser.gateway.sessions", none, gateway.sessions());
+        gauge("hawser.gateway.shares", none, gateway.sharesHeld());
+        gauge("hawser.gateway.tail.bytes", none, (double) gateway.tailBytes());
+        gauge("hawser.gateway.commits.in.flight", none, gateway.commitsInFlight());
+        gauge("hawser.gateway.turns.waiting", none, gateway.turns());
+        gauge(
+                "hawser.gateway.unreachable.groups",
+                none,
+                gateway.unreachableGroups().size());
+        gauge("hawser.gateway.slowest.lag.seconds", none, lagMicros / MICROS_PER_SECOND);
+        GatewayReport.Totals all = gateway.totals();
+        count("hawser.gateway.attempts", Tags.of("outcome", "committed"), all.committed());
+        count("hawser.gateway.attempts", Tags.of("outcome", "denied"), all.denied());
+        count("hawser.gateway.attempts", Tags.of("outcome", "refused"), all.refused());
+        count("hawser.gateway.turns.granted", none, all.turnsGranted());
+        count("hawser.gateway.frames", none, all.frames());
+        count("hawser.gateway.net.changes", none, all.netChanges());
+        count("hawser.gateway.fresh.copies", none, all.freshCopies());
+        count("hawser.gateway.sent.bytes", none, all.bytesSent());
+        count("hawser.gateway.sessions.dropped", none, all.sessionsDropped());
+    }
+
+    private void gauge(String name, Tags tags, double value) {
+        shown.add(Gauge.builder(name, () -> value).tags(tags).register(registry));
+    }
+
+    private void count(String name, Tags tags, long total) {
+        shown.add(FunctionCounter.builder(name, this, unused -> (double) total)
+                .tags(tags)
+                .register(registry));
+    }
+}
