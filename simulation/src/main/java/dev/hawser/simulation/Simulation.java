@@ -1,18 +1,16 @@
 package dev.hawser.simulation;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.acts.CutOff;
 import dev.hawser.simulation.acts.GroupOutage;
+import dev.hawser.simulation.acts.Maintenance;
 import dev.hawser.simulation.acts.Recovery;
 import dev.hawser.simulation.acts.Stage;
 import dev.hawser.simulation.acts.Storm;
+import dev.hawser.simulation.acts.Turmoil;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
-import dev.hawser.simulation.faults.Nemesis;
-import dev.hawser.simulation.workload.Crowd;
-import dev.hawser.simulation.workload.Mix;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Timeline;
 import dev.hawser.simulation.world.Violation;
@@ -70,7 +68,7 @@ public final class Simulation {
         }
         Stage stage = Stage.set(cluster, shape.groups() + dice.between(0, 2), dice.fork());
         try {
-            playTurmoil(stage);
+            faults = new Turmoil(stage).play();
             playLastAct(stage);
         } finally {
             // A wrong answer explains more than the stall or the crash that it led to, so it takes their place.
@@ -78,28 +76,13 @@ public final class Simulation {
         }
     }
 
-    private void playTurmoil(Stage stage) {
-        Mix mix = Mix.draw(dice, stage.shares());
-        timeline.note(() -> "act: turmoil, with " + mix);
-        var crowd = new Crowd(stage.cluster(), stage.audit(), mix, dice.fork());
-        for (int left = dice.between(2, 5); left > 0; left--) {
-            crowd.add();
-        }
-        var nemesis = new Nemesis(stage.cluster(), crowd, dice.fork());
-        timeline.runFor(dice.scaled(Micros.ofSeconds(2), Micros.ofSeconds(8)));
-        nemesis.heal();
-        faults = nemesis.strikes();
-        crowd.stop();
-        new Recovery(stage).play(crowd.clients());
-        crowd.clients().forEach(client -> client.hawser().close());
-    }
-
     private void playLastAct(Stage stage) {
-        switch (dice.between(0, 7)) {
-            case 0, 1 -> new Storm(stage).play();
-            case 2 -> new GroupOutage(stage).play();
-            case 3 -> new CutOff(stage).play();
-            case 4 -> playBlackout(stage);
+        switch (dice.between(0, 19)) {
+            case 0, 1, 2, 3 -> new Storm(stage).play();
+            case 4, 5, 6 -> new GroupOutage(stage).play();
+            case 7, 8 -> new CutOff(stage).play();
+            case 9, 10 -> playBlackout(stage);
+            case 11 -> new Maintenance(stage).play();
             default -> {}
         }
     }

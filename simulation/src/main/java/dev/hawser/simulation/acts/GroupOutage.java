@@ -27,7 +27,7 @@ public final class GroupOutage {
     public void play() {
         SimulatedCluster cluster = stage.cluster();
         int group = stage.dice().between(0, cluster.shape().groups());
-        List<String> spared = stage.shares().stream()
+        List<String> spared = stage.firstShares().stream()
                 .filter(share -> stage.groupOf(share) != group)
                 .toList();
         if (spared.isEmpty()) {

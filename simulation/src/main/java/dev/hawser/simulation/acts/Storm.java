@@ -19,14 +19,14 @@ import java.util.List;
 public final class Storm {
     private static final int ROUNDS = 6;
 
-    /** A transaction may wait for this many commits of each rival's transactions. */
+    /** How many commits of each process, on each object, may get in between a transaction's first run and its commit. */
     private static final int PATIENCE = 3;
 
     private final Stage stage;
     private final List<String> hotShares;
+    private final List<SimulatedClient> writers = new ArrayList<>();
+    private final List<Job> jobs = new ArrayList<>();
     private int inFlight;
-    private int commits;
-    private int contenders;
 
     public Storm(Stage stage) {
         this.stage = stage;
@@ -35,43 +35,40 @@ public final class Storm {
 
     public void play() {
         stage.timeline().note(() -> "act: a storm on " + hotShares);
-        List<SimulatedClient> writers = new ArrayList<>();
         for (int left = stage.dice().between(3, 6); left > 0; left--) {
             SimulatedClient writer = stage.cluster().newClient(stage.dice().oneOf(0, 0, 50, 5_000));
             stage.cluster().await(writer.open(hotShares), Stage.RECOVERY_MICROS, writer + " opens " + hotShares);
             writers.add(writer);
         }
-        contend(writers.get(0), hotShares);
+        increment(writers.get(0), hotShares, 1);
         for (SimulatedClient writer : writers.subList(1, writers.size())) {
-            for (int left = stage.dice().oneOf(1, 1, 1, 3); left > 0; left--) {
-                contend(writer, stage.dice().some(stage.dice().oneOf(1, 1, 2), hotShares));
+            int threads = stage.dice().oneOf(1, 1, 1, 3);
+            for (int i = 0; i < threads; i++) {
+                increment(writer, stage.dice().some(stage.dice().oneOf(1, 1, 2), hotShares), threads);
             }
         }
         stage.cluster().await(() -> inFlight == 0, Micros.ofSeconds(20), () -> "the storm ends");
         writers.forEach(writer -> writer.hawser().close());
     }
 
-    private void contend(SimulatedClient writer, List<String> shares) {
-        contenders++;
-        increment(writer, shares);
-    }
-
-    private void increment(SimulatedClient writer, List<String> shares) {
-        int commitsBefore = commits;
+    /** A process gets one share of the turns however many threads it has, so each of them waits that much longer. */
+    private void increment(SimulatedClient writer, List<String> shares, int threads) {
         Plan plan = Plan.of(shares.stream()
                 .<Operation<?>>map(share -> new MapSubject(share).increment(0))
                 .toList());
         Job job = stage.audit().start(writer, plan, TransactionOptions.DEFAULT);
+        jobs.add(job);
         inFlight++;
         writer.when(job.ended(), (ended, failure) -> {
-            int overtakers = commits++ - commitsBefore;
             inFlight--;
             Violation.require(job.fate() == Fate.COMMITTED, () -> job + " starved in a storm: " + job.outcome());
+            long overtakers = jobs.stream().filter(job::wasOvertakenBy).count();
+            int oneRound = writers.size() * hotShares.size();
             Violation.require(
-                    overtakers <= PATIENCE * contenders * hotShares.size(),
-                    () -> "%s waited for %d commits of %d contenders".formatted(job, overtakers, contenders));
-            if (commits < ROUNDS * contenders * hotShares.size()) {
-                increment(writer, shares);
+                    overtakers <= (long) PATIENCE * oneRound * threads,
+                    () -> "%s waited for %d commits of %d processes".formatted(job, overtakers, writers.size()));
+            if (jobs.size() < 2 * ROUNDS * oneRound) {
+                increment(writer, shares, threads);
             }
         });
     }

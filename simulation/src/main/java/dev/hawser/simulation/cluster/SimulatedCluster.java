@@ -19,6 +19,9 @@ import java.util.function.Supplier;
 
 /** Servers, the network between them, and the clients that come and go. Whoever holds it drives its time. */
 public final class SimulatedCluster {
+    /** No server's clock runs faster than this, against true time. */
+    public static final double FASTEST_CLOCK = 1.05;
+
     static final long CLUSTER_ID = 7400;
 
     /** How long servers may take to be ready, once they all run and can reach each other. */
@@ -33,6 +36,7 @@ public final class SimulatedCluster {
     private final List<SimulatedServer> servers = new ArrayList<>();
     private int serverCount;
     private int clientCount;
+    private long clockJumpsMicros;
 
     /** Founds a cluster, and starts its servers. */
     public SimulatedCluster(Shape shape, Dice dice, Timeline timeline) {
@@ -126,6 +130,17 @@ public final class SimulatedCluster {
         timeline.note(() -> "fault: group " + group + " is silenced");
         return meshes.tap((from, to, message) ->
                 to.number() != group || (to.kind() != Mailbox.Kind.RAFT && to.kind() != Mailbox.Kind.GROUP));
+    }
+
+    public void jumpClock(SimulatedProcess process, long micros) {
+        timeline.note(() -> "fault: the clock of " + process.host() + " jumps by " + micros + " us");
+        process.jumpClock(micros);
+        clockJumpsMicros += micros;
+    }
+
+    /** Returns a bound on cluster time, which only the servers' clocks may move. Commits add a microsecond each. */
+    public long highestClockMicros() {
+        return (long) (timeline.nowMicros() * FASTEST_CLOCK) + clockJumpsMicros + Micros.ofMillis(100);
     }
 
     public void awaitReady() {

@@ -79,9 +79,9 @@ public final class SimulatedServer {
         this.clockRate = clockRate;
     }
 
-    /** Starts the server, unless it is up. */
+    /** Starts the server, unless it is up or retired. */
     public void start() {
-        if (!isUp()) {
+        if (!isUp() && cluster.servers().contains(this)) {
             note("starts");
             running = null;
             process = newProcess();

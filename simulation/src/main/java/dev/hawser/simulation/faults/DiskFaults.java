@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -17,11 +18,15 @@ import java.util.function.Consumer;
  */
 final class DiskFaults {
     private final SimulatedCluster cluster;
+    private final Ambush ambush;
     private final Dice dice;
+    private final BooleanSupplier replicasMayMove;
     private final Set<SimulatedServer> damaged = new LinkedHashSet<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
 
-    DiskFaults(SimulatedCluster cluster, Dice dice) {
+    DiskFaults(SimulatedCluster cluster, Ambush ambush, Dice dice, BooleanSupplier replicasMayMove) {
+        this.ambush = ambush;
+        this.replicasMayMove = replicasMayMove;
         this.cluster = cluster;
         this.dice = dice;
         cluster.stores().forEach(this::keepCopy);
@@ -32,8 +37,9 @@ final class DiskFaults {
     }
 
     private Runnable damage(Consumer<SimulatedServer> harm) {
-        SimulatedServer server = dice.pick(cluster.stores());
-        damaged.removeIf(SimulatedServer::isReady);
+        SimulatedServer server = ambush.victim(cluster.stores());
+        // A server counts as ready without the groups that are on the move.
+        damaged.removeIf(mended -> mended.isReady() && !replicasMayMove.getAsBoolean());
         if (!damaged.contains(server) && damaged.size() >= cluster.shape().minority()) {
             keepCopy(server);
             return Fault.NOTHING;
@@ -62,7 +68,7 @@ final class DiskFaults {
 
     /** The disk fails until an operator mends it and reboots the host. */
     private Runnable ail() {
-        SimulatedServer server = dice.pick(cluster.stores());
+        SimulatedServer server = ambush.victim(cluster.stores());
         SimulatedDisk disk = server.disk();
         SimulatedDisk.Ailment ailment =
                 dice.chance(0.5) ? SimulatedDisk.Ailment.FULL : SimulatedDisk.Ailment.FAILING_SYNC;

@@ -10,25 +10,28 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Strikes at random until it is told to heal. Each run gets only some kinds of fault, so that none drowns the others. */
 public final class Nemesis {
     private final SimulatedCluster cluster;
     private final Timeline timeline;
     private final Dice dice;
+    private final Ambush ambush;
     private final List<Fault> faults;
     private final long meanGapMicros;
     private final Map<Integer, Runnable> undoings = new LinkedHashMap<>();
     private int strikes;
     private boolean healed;
 
-    public Nemesis(SimulatedCluster cluster, Crowd crowd, Dice dice) {
+    public Nemesis(SimulatedCluster cluster, Crowd crowd, Dice dice, BooleanSupplier replicasMayMove) {
+        this.ambush = new Ambush(cluster, dice);
         this.cluster = cluster;
         this.timeline = cluster.timeline();
         this.dice = dice;
-        List<Fault> all = new ArrayList<>(new NetworkFaults(cluster, crowd, dice).all());
-        all.addAll(new ProcessFaults(cluster, crowd, dice).all());
-        all.addAll(new DiskFaults(cluster, dice).all());
+        List<Fault> all = new ArrayList<>(new NetworkFaults(cluster, crowd, ambush, dice).all());
+        all.addAll(new ProcessFaults(cluster, crowd, ambush, dice).all());
+        all.addAll(new DiskFaults(cluster, ambush, dice, replicasMayMove).all());
         faults = dice.some(dice.oneOf(1, 2, 3, 5, 8, all.size()), all);
         meanGapMicros = dice.scaled(Micros.ofMillis(150), Micros.ofMillis(1_200));
         strikeLater();
@@ -50,13 +53,17 @@ public final class Nemesis {
     private void strikeLater() {
         timeline.after(dice.between(1, 2 * (int) meanGapMicros), () -> {
             if (!healed) {
-                // Faults that come together find what neither would alone.
-                do {
-                    strike();
-                } while (dice.chance(0.2));
+                ambush.lay(this::strikeTogether, dice.chance(0.7) ? meanGapMicros : 0);
                 strikeLater();
             }
         });
+    }
+
+    /** Faults that come together find what neither would alone. */
+    private void strikeTogether() {
+        for (boolean again = !healed; again; again = dice.chance(0.2)) {
+            strike();
+        }
     }
 
     private void strike() {

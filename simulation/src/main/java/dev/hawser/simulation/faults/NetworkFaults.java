@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Partitions, bad weather, and what can befall one process's link. */
-record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
+record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Ambush ambush, Dice dice) {
     List<Fault> all() {
         return List.of(
                 this::isolateServer,
@@ -26,7 +26,7 @@ record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
     }
 
     private Runnable isolateServer() {
-        String host = dice.pick(cluster.servers()).host();
+        String host = ambush.victim(cluster.servers()).host();
         boolean fromClientsToo = dice.chance(0.5);
         return sever(
                 host::equals,
@@ -43,8 +43,8 @@ record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
     }
 
     private Runnable cutOnePath() {
-        String from = dice.pick(cluster.servers()).host();
-        String to = dice.pick(cluster.servers()).host();
+        String from = ambush.victim(cluster.servers()).host();
+        String to = ambush.victim(cluster.servers()).host();
         return sever(from::equals, to::equals, from + " and " + to);
     }
 
@@ -66,7 +66,7 @@ record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
 
     /** The queue towards one mailbox overflows, while all else flows. */
     private Runnable loseOneKindOfMessage() {
-        int sender = dice.pick(cluster.servers()).id();
+        int sender = ambush.victim(cluster.servers()).id();
         Mailbox.Kind kind = dice.pick(List.of(Mailbox.Kind.values()));
         note("server" + sender + " loses what it sends to any " + kind);
         return cluster.meshes()

@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** Deaths, pauses and wild clocks, of servers and of clients. */
-record ProcessFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
+record ProcessFaults(SimulatedCluster cluster, Crowd crowd, Ambush ambush, Dice dice) {
     List<Fault> all() {
         return List.of(
                 this::killServer,
@@ -26,15 +26,15 @@ record ProcessFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
     }
 
     private Runnable killServer() {
-        SimulatedServer server = dice.pick(cluster.servers());
+        SimulatedServer server = ambush.victim(cluster.servers());
         server.kill();
         return server::start;
     }
 
     private Runnable cutPower() {
-        SimulatedServer server = dice.pick(cluster.servers());
+        SimulatedServer server = ambush.victim(cluster.servers());
         server.cutPower();
-        server.setClockRate(dice.between(95, 105) / 100.0);
+        server.setClockRate(SimulatedCluster.FASTEST_CLOCK - dice.between(0, 10) / 100.0);
         return server::start;
     }
 
@@ -44,7 +44,7 @@ record ProcessFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
     }
 
     private Runnable dieAtADiskCall() {
-        SimulatedServer server = dice.pick(cluster.stores());
+        SimulatedServer server = ambush.victim(cluster.stores());
         SimulatedDisk disk = server.disk();
         disk.setTrap(dice.between(0, 40), dice.chance(0.7) ? server::cutPower : server::kill);
         return () -> {
@@ -54,7 +54,7 @@ record ProcessFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
     }
 
     private Runnable stopServer() {
-        SimulatedServer server = dice.pick(cluster.servers());
+        SimulatedServer server = ambush.victim(cluster.servers());
         SimulatedProcess stopping = server.process();
         server.stop();
         return () -> {
@@ -80,11 +80,9 @@ record ProcessFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
     /** One server's clock may leap by days, which no retention may notice. Any other may leap by seconds. */
     private Runnable jumpClock() {
         SimulatedProcess process = anyProcess();
-        boolean wild = cluster.shape().minority() > 0
-                && process.host().equals(cluster.stores().get(0).host());
+        boolean wild = cluster.shape().minority() > 0 && process.host().equals("server1");
         long micros = dice.scaled(Micros.ofMillis(1), wild ? Micros.of(Duration.ofDays(30)) : Micros.ofSeconds(5));
-        cluster.timeline().note(() -> "fault: the clock of " + process.host() + " jumps by " + micros + " us");
-        process.jumpClock(micros);
+        cluster.jumpClock(process, micros);
         return Fault.NOTHING;
     }
 
@@ -102,7 +100,7 @@ record ProcessFaults(SimulatedCluster cluster, Crowd crowd, Dice dice) {
 
     private SimulatedProcess anyProcess() {
         return dice.chance(0.7)
-                ? dice.pick(cluster.servers()).process()
+                ? ambush.victim(cluster.servers()).process()
                 : dice.pick(crowd.clients()).process();
     }
 }

@@ -1,12 +1,15 @@
 package dev.hawser.simulation.workload;
 
+import dev.hawser.SharedCounter;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
+import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.checker.history.Event;
 import dev.hawser.checker.history.Read;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Violation;
@@ -59,13 +62,15 @@ public final class Application {
         if (stopped) {
             return;
         }
-        client.loop().schedule(dice.between(0, 2 * (int) mix.thinkMicros()), this::act);
+        client.loop().schedule(mix.drawPauseMicros(dice, audit.nowNanos() / 1_000), this::act);
         look();
         int roll = dice.between(0, 99);
         if (roll < 8 || client.openShares().isEmpty()) {
             openOrClose();
         } else if (roll < 10) {
             toggleWatch();
+        } else if (roll < 11) {
+            forgeBirth();
         } else if (roll < 20) {
             resolveAnother();
         } else {
@@ -152,6 +157,16 @@ public final class Application {
         long atNanos = audit.nowNanos();
         audit.record(
                 new Event.Viewed(client.name(), takenNanos, atNanos, snapshot.time(), atNanos - askedNanos, reads));
+    }
+
+    /** Sends an id from the future, as a client with a bug might. It must move no clock, and it touches nothing audited. */
+    private void forgeBirth() {
+        TransactionId honest = client.hawser().newTransactionId();
+        long birth = honest.birth() + dice.scaled(Micros.ofSeconds(1), Micros.ofSeconds(3_000));
+        var forged = new TransactionId(honest.owner(), dice.generator().nextLong(), birth);
+        SharedCounter counter = client.share(dice.pick(client.openShares())).counter("forgeries");
+        client.hawser().runAsync(TransactionOptions.DEFAULT.withId(forged), tx -> counter.add(tx, 1));
+        client.hawser().resolveAsync(forged);
     }
 
     private void toggleWatch() {

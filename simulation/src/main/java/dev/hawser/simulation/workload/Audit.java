@@ -11,7 +11,6 @@ import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.checker.history.Read;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.model.Model;
@@ -140,7 +139,7 @@ public final class Audit {
         return model;
     }
 
-    Shape shape() {
-        return cluster.shape();
+    SimulatedCluster cluster() {
+        return cluster;
     }
 }

@@ -36,6 +36,8 @@ public final class Job {
     private @Nullable Outcome<?> outcome;
     private Fate fate = Fate.UNKNOWN;
     private long time;
+    private long firstRunNanos = Long.MAX_VALUE;
+    private long decidedNanos = Long.MAX_VALUE;
 
     Job(Audit audit, SimulatedClient client, Plan plan) {
         this.audit = audit;
@@ -67,6 +69,11 @@ public final class Job {
     /** Returns the commit's time, if it has committed. */
     public long time() {
         return time;
+    }
+
+    /** Tells whether the other was decided between this one's first run and its own decision. */
+    public boolean wasOvertakenBy(Job other) {
+        return firstRunNanos < other.decidedNanos && other.decidedNanos < decidedNanos;
     }
 
     public boolean isInFlight() {
@@ -135,6 +142,7 @@ public final class Job {
                     client.name(), audit.nowNanos(), id.toString(), attempt.snapshotTime(), reads, appends));
             audit.model().attempted(attempt);
             lastAttempt = attempt;
+            firstRunNanos = Math.min(firstRunNanos, audit.nowNanos());
         }
     }
 
@@ -178,9 +186,11 @@ public final class Job {
         } else if (resolution instanceof Resolution.Aborted) {
             answer = Fate.ABORTED;
         } else if (resolution instanceof Resolution.Expired) {
-            Violation.require(audit.shape().forgetsSoon(), () -> this + " expired long before the retention was over");
+            Violation.require(
+                    audit.cluster().shape().forgetsSoon(), () -> this + " expired long before the retention was over");
             // A commit that its sender never heard of is kept for the long retention, so this was none.
-            boolean wouldBeKept = fate == Fate.UNKNOWN && !audit.shape().forgetsUnheardCommits();
+            boolean wouldBeKept =
+                    fate == Fate.UNKNOWN && !audit.cluster().shape().forgetsUnheardCommits();
             answer = wouldBeKept ? Fate.ABORTED : Fate.EXPIRED;
         }
         audit.record(new Event.Resolved(resolver.name(), audit.nowNanos(), id.toString(), answer, commitTime));
@@ -194,8 +204,12 @@ public final class Job {
         }
         fate = heard;
         time = commitTime;
+        decidedNanos = audit.nowNanos();
+        Violation.require(
+                time <= audit.cluster().highestClockMicros(),
+                () -> this + " committed at " + time + ", which no server's clock has reached");
         if (heard == Fate.COMMITTED) {
-            audit.model().committed(Objects.requireNonNull(lastAttempt), time, beganNanos, audit.nowNanos());
+            audit.model().committed(Objects.requireNonNull(lastAttempt), time, beganNanos, decidedNanos);
         } else if (heard == Fate.EXPIRED && lastAttempt != null) {
             audit.model().forgotten(lastAttempt);
         }

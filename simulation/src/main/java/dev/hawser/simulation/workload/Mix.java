@@ -1,6 +1,7 @@
 package dev.hawser.simulation.workload;
 
 import dev.hawser.checker.history.ListId;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.model.Operation;
 import dev.hawser.simulation.model.Subject;
 import dev.hawser.simulation.world.Dice;
@@ -18,6 +19,9 @@ import java.util.List;
  * @param burst the most transactions that a process starts at once
  */
 public record Mix(List<String> shares, List<Integer> kinds, double listShare, int width, int burst, long thinkMicros) {
+    private static final long RUSH_PERIOD_MICROS = Micros.ofMillis(700);
+    private static final long RUSH_MICROS = Micros.ofMillis(25);
+
     public static Mix draw(Dice dice, List<String> shares) {
         int burst = dice.oneOf(1, 2, 4, 8);
         return new Mix(
@@ -26,7 +30,7 @@ public record Mix(List<String> shares, List<Integer> kinds, double listShare, in
                 dice.oneOf(10, 50, 50, 90) / 100.0,
                 dice.oneOf(2, 2, 3, 5),
                 burst,
-                burst * dice.scaled(30_000, 100_000));
+                burst * dice.scaled(50_000, 200_000));
     }
 
     public List<Subject<?>> subjectsIn(Collection<String> some) {
@@ -36,6 +40,14 @@ public record Mix(List<String> shares, List<Integer> kinds, double listShare, in
             kinds.stream().distinct().forEach(kind -> subjects.add(all.get(kind)));
         }
         return subjects;
+    }
+
+    /** Now and then all processes rush at once, so that transactions race without every run being long. */
+    long drawPauseMicros(Dice dice, long trueMicros) {
+        long phaseMicros = trueMicros % RUSH_PERIOD_MICROS;
+        return phaseMicros < RUSH_MICROS
+                ? dice.between(1, 3_000 * burst)
+                : Math.min(dice.between(1, 2 * (int) thinkMicros), RUSH_PERIOD_MICROS - phaseMicros);
     }
 
     Plan drawPlan(Dice dice, Audit audit, List<String> open) {

@@ -1,0 +1,46 @@
+package dev.hawser.simulation.acts;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.faults.Nemesis;
+import dev.hawser.simulation.faults.Operator;
+import dev.hawser.simulation.workload.Crowd;
+import dev.hawser.simulation.workload.Mix;
+import dev.hawser.simulation.world.Dice;
+
+/** Random applications run through random faults, at times while an operator changes the cluster. Then it must recover. */
+public final class Turmoil {
+    private final Stage stage;
+    private final Dice dice;
+
+    public Turmoil(Stage stage) {
+        this.stage = stage;
+        this.dice = stage.dice();
+    }
+
+    /** Returns how many faults there were. */
+    public int play() {
+        SimulatedCluster cluster = stage.cluster();
+        stage.planShares(dice.between(0, 1));
+        Mix mix = Mix.draw(dice, stage.shares());
+        stage.timeline().note(() -> "act: turmoil, with " + mix);
+        var crowd = new Crowd(cluster, stage.audit(), mix, dice.fork());
+        for (int left = dice.between(2, 5); left > 0; left--) {
+            crowd.add();
+        }
+        Operator operator = dice.chance(0.1) ? new Operator(cluster, dice.fork(), stage::planShares) : null;
+        var nemesis = new Nemesis(cluster, crowd, dice.fork(), () -> operator != null && !operator.isDone());
+        // A replica moves only to a server that has been up for five seconds.
+        stage.timeline()
+                .runFor(dice.scaled(Micros.ofSeconds(2), Micros.ofSeconds(8))
+                        + (operator == null ? 0 : Micros.ofSeconds(5)));
+        nemesis.heal();
+        crowd.stop();
+        if (operator != null) {
+            operator.finish();
+        }
+        new Recovery(stage).play(crowd.clients());
+        crowd.clients().forEach(client -> client.hawser().close());
+        return nemesis.strikes();
+    }
+}

@@ -1,0 +1,167 @@
+package dev.hawser.simulation.faults;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.ServerEntry.Standing;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedProcess;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the cluster while it runs, with nothing but the commands and the status that a person would have. It repeats
+ * a command until the cluster takes it, and carries on through whatever faults there are.
+ */
+public final class Operator {
+    private static final long POLL_MICROS = Micros.ofMillis(250);
+
+    private final SimulatedCluster cluster;
+    private final Dice dice;
+    private final Consumer<Integer> onGrown;
+    private final SimulatedClient console;
+    private final Deque<Step> steps = new ArrayDeque<>();
+    private @Nullable ClusterStatus status;
+    private boolean asking;
+
+    /** Something to do, which is tried again and again until it says that it is done. */
+    private record Step(String description, BooleanSupplier attempt) {}
+
+    /** Starts on one random piece of work. If that adds groups, the listener is told how many. */
+    public Operator(SimulatedCluster cluster, Dice dice, Consumer<Integer> onGrown) {
+        this.cluster = cluster;
+        this.dice = dice;
+        this.onGrown = onGrown;
+        this.console = cluster.newClient(0);
+        dice.pick(List.<Runnable>of(
+                        this::add, this::replace, this::replace, this::drain, this::grow, this::restartEach))
+                .run();
+        then("wait for the cluster to settle", () -> statusShows(ClusterStatus::settled));
+        console.loop().every(POLL_MICROS, this::proceed);
+    }
+
+    public boolean isDone() {
+        return steps.isEmpty();
+    }
+
+    /** Runs the cluster until the work is done, which takes a while because only steady servers are given replicas. */
+    public void finish() {
+        cluster.await(
+                this::isDone,
+                Micros.ofSeconds(60),
+                () -> "the operator gets past '%s', with the status %s"
+                        .formatted(steps.element().description(), status));
+        console.hawser().close();
+    }
+
+    private void add() {
+        once("add a server", () -> cluster.addServer(true, dice.chance(0.5)).start());
+        then(
+                "wait for it",
+                () -> statusShows(
+                        now -> now.servers().size() == cluster.servers().size()));
+    }
+
+    private void replace() {
+        // Clients that were told of no other gateway must still find one.
+        SimulatedServer old = dice.pick(cluster.stores());
+        add();
+        if (cluster.gateways().equals(List.of(old))) {
+            return;
+        }
+        order("remove", Order.forServer(old.id()));
+        then("wait for " + old + " to be removed", () -> statusShows(now -> hasLeft(now, old)));
+        once("switch " + old + " off", () -> cluster.retire(old));
+    }
+
+    private void drain() {
+        SimulatedServer server = dice.pick(cluster.stores());
+        add();
+        order("drain", Order.forServer(server.id()));
+        then("wait for the drain", () -> statusShows(ClusterStatus::settled));
+        order("undrain", Order.forServer(server.id()));
+    }
+
+    private void grow() {
+        int added = dice.between(1, 2);
+        order("grow", Order.forGroups(cluster.shape().groups() + added));
+        once("use the new groups", () -> onGrown.accept(added));
+    }
+
+    private void restartEach() {
+        for (SimulatedServer server : cluster.servers()) {
+            List<SimulatedProcess> stopping = new ArrayList<>();
+            once("stop " + server, () -> {
+                stopping.add(server.process());
+                server.stop();
+            });
+            then("wait for it to end", () -> !stopping.get(0).isAlive());
+            once("start it", server::start);
+            then("wait for it to be ready", server::isReady);
+        }
+    }
+
+    private static boolean hasLeft(ClusterStatus status, SimulatedServer server) {
+        return status.servers().stream()
+                .noneMatch(entry -> entry.id() == server.id() && entry.standing() != Standing.REMOVED);
+    }
+
+    private void order(String command, Order order) {
+        List<String> replies = new ArrayList<>();
+        then(command + " " + order, () -> {
+            if (replies.isEmpty()) {
+                ask(command, order, replies::add);
+            }
+            return !replies.isEmpty();
+        });
+    }
+
+    private boolean statusShows(Predicate<ClusterStatus> condition) {
+        if (status != null && condition.test(status)) {
+            return true;
+        }
+        ask("status", Order.forServer(0), reply -> status = Json.read(reply, ClusterStatus.class));
+        return false;
+    }
+
+    private void ask(String command, Order order, Consumer<String> onReply) {
+        asking = true;
+        console.when(console.hawser().adminAsync(command, Json.write(order)), (reply, failure) -> {
+            asking = false;
+            if (reply != null) {
+                onReply.accept(reply);
+            } else {
+                cluster.timeline().note(() -> "operator: " + command + " failed: " + failure);
+            }
+        });
+    }
+
+    private void once(String description, Runnable action) {
+        then(description, () -> {
+            action.run();
+            return true;
+        });
+    }
+
+    private void then(String description, BooleanSupplier attempt) {
+        steps.add(new Step(description, attempt));
+    }
+
+    private void proceed() {
+        while (!asking && !steps.isEmpty() && steps.element().attempt().getAsBoolean()) {
+            Step done = steps.remove();
+            status = null;
+            cluster.timeline().note(() -> "operator: done with " + done.description());
+        }
+    }
+}
