@@ -9,6 +9,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
@@ -39,6 +40,21 @@ class ContentionTest extends ClientStory {
 
         assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, true, "theirs"));
         assertThat(gateway.takeAll(ToGateway.EndTurn.class)).isEmpty();
+    }
+
+    @Test
+    void aTurnIsNotSpentOnAViewThatADoubtHoldsBack() {
+        TxId move = foreign(1);
+        rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        gateway.send(
+                entry(BERTH, 101, move, doubt(move, "slot")), entry(YARD, 102, move, put("slot", "empty")), end(102));
+
+        gateway.send(grantOf(asked()));
+        assertNothingSubmitted();
+        gateway.send(entry(BERTH, 103, move, settle(move), put("slot", "full")), end(103));
+
+        assertThat(submitted().snapshot()).isEqualTo(103);
     }
 
     @Test

@@ -37,6 +37,8 @@ final class Call {
         /** Other calls of this process that use the same keys. */
         IN_LINE,
         AWAITING_TURN,
+        /** The frames that came with its turn to be published. Until then a rerun would only lose again. */
+        HELD_BACK,
         AWAITING_CHANGE,
         IN_DOUBT,
         /** The view to hold its commit. */

@@ -140,12 +140,19 @@ public final class Calls {
                 && call.turn != null
                 && call.turn.onGranted(granted.request())) {
             call.rank = granted.rank();
-            runAgain(call);
+            if (views.isHeldBack()) {
+                enter(call, Stage.HELD_BACK);
+            } else {
+                runAgain(call);
+            }
         }
     }
 
     public void onView(View view, boolean changed) {
         viewWaits.takeCommitsIn(view, call -> end(call, call.committed(true)));
+        if (!views.isHeldBack()) {
+            viewWaits.heldBack().forEach(this::runAgain);
+        }
         if (changed) {
             viewWaits.changedIn(view).forEach(this::runAgain);
         }
@@ -348,7 +355,7 @@ public final class Calls {
                     sender.resendIfDue(call, now);
                 }
             }
-            case UNSENT, IN_LINE, AWAITING_TURN -> endIfRefused(call);
+            case UNSENT, IN_LINE, AWAITING_TURN, HELD_BACK -> endIfRefused(call);
             case IN_DOUBT -> {
                 if (!ViewWaits.isInDoubt(views.latest(), call.contested)) {
                     runAgain(call);

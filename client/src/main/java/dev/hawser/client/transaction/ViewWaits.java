@@ -12,11 +12,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that wait for the view: to hold their commit, or to change something that they read. */
+/** The calls that wait for the view: to hold their commit, to be published, or to change something that they read. */
 final class ViewWaits {
     private final PriorityQueue<Call> byCommitTime =
             new PriorityQueue<>((a, b) -> Long.compare(a.commitTime, b.commitTime));
     private final Set<Call> awaitingChange = new LinkedHashSet<>();
+    private final Set<Call> heldBack = new LinkedHashSet<>();
 
     static boolean holds(View view, Call call) {
         return view.time() >= call.commitTime && !view.isInDoubt(call.id);
@@ -38,10 +39,18 @@ final class ViewWaits {
     void onStage(Call call, Stage next) {
         if (call.stage == Stage.AWAITING_CHANGE) {
             awaitingChange.remove(call);
+        } else if (call.stage == Stage.HELD_BACK) {
+            heldBack.remove(call);
         }
         if (next == Stage.AWAITING_CHANGE) {
             awaitingChange.add(call);
+        } else if (next == Stage.HELD_BACK) {
+            heldBack.add(call);
         }
+    }
+
+    List<Call> heldBack() {
+        return heldBack.isEmpty() ? List.of() : List.copyOf(heldBack);
     }
 
     void awaitCommit(Call call) {

@@ -50,6 +50,7 @@ public final class Views {
     private final List<LiveShare> unpublished = new ArrayList<>();
     private Trail trail = new Trail();
     private boolean layoutStale;
+    private boolean heldBack;
 
     /** Written under this object's lock, since any thread may take a share out of it. */
     private volatile View latest;
@@ -65,6 +66,11 @@ public final class Views {
     /** Returns the newest published view. Any thread may call it. */
     public View latest() {
         return latest;
+    }
+
+    /** Tells whether frames have been received that the latest view does not show. */
+    public boolean isHeldBack() {
+        return heldBack;
     }
 
     /** Tells whether the session has every share that is open here. */
@@ -142,7 +148,8 @@ public final class Views {
         doubts.onFrame(stagedEntries, stagedCatchUp);
         stagedEntries.forEach(trail::add);
         clearFrame();
-        if (doubts.holdBackTheView() || !adrift.isEmpty()) {
+        heldBack = doubts.holdBackTheView() || !adrift.isEmpty();
+        if (heldBack) {
             holdBack();
         } else {
             publish();
