@@ -42,17 +42,18 @@ class CheckpointingTest {
     @Test
     void aSlowCheckpointHoldsUpNoCommitAndTheLogIsKeptUntilItIsDurable() {
         var sole = Cluster.of(1);
-        sole.node(1).backgroundLoop().delayEachTask(Micros.ofSeconds(1));
-        sole.commit(100);
-        sole.runMillis(1_500);
+        sole.commit(0, 20, 400);
+        // The checkpoint gets its turn, and then hangs, while the loop's other work goes on.
+        sole.node(1).disk().stallFilesLike(".*writing");
+        sole.commit(0, 80, 400);
 
         long startMicros = sole.scheduler().nowMicros();
-        sole.commit(50);
+        sole.commit(0, 30, 400);
         assertThat(sole.scheduler().nowMicros() - startMicros).isLessThan(Micros.ofMillis(100));
         assertThat(sole.node(1).disk().namesLike(CHECKPOINTS)).isEmpty();
         sole.node(1).restart();
 
-        assertThat(sole.awaitLeader().ledger().count()).isEqualTo(151);
+        assertThat(sole.awaitLeader().ledger().count()).isEqualTo(131);
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.hawser.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.replication.harness.Cluster;
+import dev.hawser.replication.harness.MemoryDisk;
+import dev.hawser.replication.harness.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +75,24 @@ class MovingTest {
         cluster.runMillis(5_000);
 
         assertThat(cluster.node(1).status().leader()).isZero();
+    }
+
+    @Test
+    void aSoleFounderThatIsHalfwayThroughTheHistoryDoesNotTakeItselfForTheWholeGroup() {
+        var grown = new Cluster(1, 3, 1, 1, ReplicationSettings.tiny()).start();
+        grown.commit(0, 15, 400);
+        grown.moveTo(0, List.of(1, 2, 3));
+        Node founder = grown.node(1);
+        founder.restartWith(new MemoryDisk());
+        grown.await("the first entries", () -> founder.ledger().count() > 0);
+
+        grown.network().isolate(1);
+        grown.runMillis(2_000);
+        founder.restart();
+        grown.runMillis(2_000);
+
+        assertThat(founder.status().voters()).containsExactly(1);
+        assertThat(founder.status().role()).isEqualTo(ReplicaStatus.Role.REJOINING);
     }
 
     @Test

@@ -86,6 +86,20 @@ class RejoiningTest {
     }
 
     @Test
+    void aLeaderThatHasForgottenItsTermDoesNotWinItAgain() {
+        MemoryDisk backup = cluster.node(1).disk().copy();
+        List<Network.Packet> appends = cluster.network().capture(packet -> packet.message() instanceof Message.Append);
+        cluster.nodes().forEach(Node::restart);
+        cluster.await("the first entry of a term", () -> !appends.isEmpty());
+        int forgottenTerm = cluster.node(1).status().term();
+
+        cluster.node(1).restartWith(backup);
+        cluster.network().heal();
+
+        assertThat(cluster.awaitLeader().status().term()).isGreaterThan(forgottenTerm);
+    }
+
+    @Test
     void aPowerCutEverywhereLosesNothingEvenIfTheFirstFounderLagged() {
         cluster.network().isolate(1);
         cluster.await("a new leader", () -> cluster.node(2).ledger().isLeading());

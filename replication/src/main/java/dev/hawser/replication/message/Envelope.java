@@ -59,7 +59,7 @@ public record Envelope(int term, long incarnation, boolean rejoining, Message me
             out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
         } else if (message instanceof Message.Offer offer) {
             offer.last().write(out.writeEnum(Kind.OFFER).writeVarint(offer.sequence()));
-            out.writeVarint(offer.sizeBytes());
+            out.writeVarint(offer.sizeBytes()).writeVarint(offer.commitIndex());
         } else if (message instanceof Message.Fetch fetch) {
             out.writeEnum(Kind.FETCH)
                     .writeVarint(fetch.index())
@@ -104,7 +104,8 @@ public record Envelope(int term, long incarnation, boolean rejoining, Message me
             case VOTE -> new Message.Vote(in.readLong(), in.readBoolean());
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
-            case OFFER -> new Message.Offer(in.readVarint(), Position.read(in), in.readVarint());
+            case OFFER ->
+                new Message.Offer(in.readVarint(), Position.read(in), in.readVarint(), Position.readIndex(in));
             case FETCH -> new Message.Fetch(Position.readIndex(in), in.readVarint(), in.readInt());
             case PIECE -> new Message.Piece(Position.readIndex(in), in.readVarint(), in.readBytes());
             case SPOILED -> new Message.Spoiled(Position.readIndex(in));

@@ -33,7 +33,7 @@ public sealed interface Message {
     record Readmit(long incarnation, long index) implements Message {}
 
     /** Takes the place of an {@link Append} when the entries that a follower needs are gone. */
-    record Offer(long sequence, Position last, long sizeBytes) implements Message {}
+    record Offer(long sequence, Position last, long sizeBytes, long commitIndex) implements Message {}
 
     /** Asks for bytes of the offered checkpoint. */
     record Fetch(long index, long offset, int length) implements Message {}

@@ -142,7 +142,8 @@ final class Follower {
         flight = new Flight(sequence, ackedIndex, Long.MAX_VALUE, context.awakeMicros());
         resends = 0;
         if (checkpoint != null) {
-            transmit(new Message.Offer(sequence, checkpoint.header().last(), checkpoint.sizeBytes()));
+            transmit(new Message.Offer(
+                    sequence, checkpoint.header().last(), checkpoint.sizeBytes(), raft.commitIndex()));
         }
     }
 

@@ -74,6 +74,9 @@ final class Following {
             context.send(
                     leader, new Message.Mismatch(append.sequence(), raft.log().lastPossibleMatch(previous)));
         } else {
+            if (context.isRejoining() && matched < append.commitIndex()) {
+                context.log.raiseFloor(new Position(committed().term(), append.commitIndex()));
+            }
             context.sendWhenSynced(leader, new Message.Ack(append.sequence(), matched));
         }
     }
@@ -84,15 +87,20 @@ final class Following {
         }
         long matched = raft.append(leader, term, offer.last(), offer.last().index(), List.of());
         if (matched == Raft.MISMATCH) {
+            context.log.raiseFloor(new Position(offer.last().term(), offer.commitIndex()));
             receiver.onOffer(leader, offer);
         } else {
             context.sendWhenSynced(leader, new Message.Ack(offer.sequence(), matched));
         }
     }
 
+    private Position committed() {
+        return Objects.requireNonNull(raft.log().positionAt(raft.commitIndex()));
+    }
+
     /** Stops if the leader's log contradicts what was committed here, as it can after a forced rejoin. */
     private boolean stopsAt(Position leaders) {
-        Position committed = Objects.requireNonNull(raft.log().positionAt(raft.commitIndex()));
+        Position committed = committed();
         boolean contradicts = leaders.index() == committed.index()
                 ? leaders.term() != committed.term()
                 : leaders.index() < committed.index() && leaders.term() > committed.term();

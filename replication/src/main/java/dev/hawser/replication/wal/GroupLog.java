@@ -44,6 +44,14 @@ public final class GroupLog {
         }
     }
 
+    /** Notes that every log from which the group may go on ends at or after this position. */
+    public void raiseFloor(Position floor) {
+        if (state.floor().isBefore(floor)) {
+            state = new GroupState(state.term(), state.votedFor(), state.soleVoter(), false, floor);
+            changed = true;
+        }
+    }
+
     public void append(Entry entry) {
         entries.add(entry);
         changed = true;
@@ -63,8 +71,8 @@ public final class GroupLog {
 
     /** Drops all entries, and notes that the replica has left. */
     public void discard(Position last) {
-        state = new GroupState(
-                state.term(), state.votedFor(), false, true, last.isBefore(state.floor()) ? state.floor() : last);
+        raiseFloor(last);
+        state = new GroupState(state.term(), state.votedFor(), false, true, state.floor());
         truncateFrom(1);
         release(0, 0);
     }

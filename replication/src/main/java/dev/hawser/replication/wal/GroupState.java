@@ -10,8 +10,9 @@ import dev.hawser.replication.log.Position;
  * @param votedFor whom it voted for in the term, or 0
  * @param soleVoter whether no other server is sure to have the log, so that damage cannot be repaired
  * @param discarded whether the replica has left this server
- * @param floor where its log ended when it was last discarded. It never backs a log that ends earlier, or servers that
- *     left a group and were started afresh could revive it as it was before they left.
+ * @param floor how far the group's log is known to have reached, though this replica has discarded it or is still
+ *     fetching it. While rejoining it backs no log that ends earlier, or those who were the members back then could
+ *     revive the group as it was.
  */
 public record GroupState(int term, int votedFor, boolean soleVoter, boolean discarded, Position floor) {
     public static final GroupState NEW = new GroupState(0, 0, false, false, Position.START);

@@ -38,7 +38,7 @@ class DecoderFuzzerTest {
                 new Message.Vote(-5, true),
                 new Message.TakeOver(POSITION),
                 new Message.Readmit(-7, 9),
-                new Message.Offer(1, POSITION, 100),
+                new Message.Offer(1, POSITION, 100, 12),
                 new Message.Fetch(9, 50, 10),
                 new Message.Piece(9, 50, new byte[10]),
                 new Message.Spoiled(9))) {

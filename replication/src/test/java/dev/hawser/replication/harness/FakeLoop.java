@@ -72,8 +72,9 @@ public final class FakeLoop implements Loop {
         if (!dead && nowMicros() >= pausedUntilMicros) {
             try {
                 tasks.remove().run();
-            } catch (MemoryDisk.PowerCut expected) {
-                // The disk has already crashed the server.
+            } catch (MemoryDisk.Abandoned expected) {
+                // The test has asked for it.
+
             }
         }
         planWake();

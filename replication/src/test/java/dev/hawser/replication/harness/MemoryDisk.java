@@ -18,9 +18,10 @@ public final class MemoryDisk implements Disk {
     private int stepsUntilCut = -1;
     private Runnable onCut = () -> {};
     private boolean failing;
+    private String stalledFiles = "";
 
-    /** Ends the task that was using the disk when the power went. */
-    public static final class PowerCut extends RuntimeException {
+    /** Ends a task that was using the disk when the power went, or that never gets further. */
+    public static final class Abandoned extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 
@@ -40,7 +41,13 @@ public final class MemoryDisk implements Disk {
         this.failing = failing;
     }
 
+    /** Abandons any task that opens such a file before the next crash, as if it had not got that far yet. */
+    public void stallFilesLike(String pattern) {
+        stalledFiles = pattern;
+    }
+
     public void crash(Random random) {
+        stalledFiles = "";
         stepsUntilCut = -1;
         files = random.nextBoolean() ? files : new TreeMap<>(durableFiles);
         durableFiles = new TreeMap<>(files);
@@ -100,6 +107,9 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public File open(String name) {
+        if (name.matches(stalledFiles)) {
+            throw new Abandoned();
+        }
         return new OpenFile(files.computeIfAbsent(name, missing -> new Content()));
     }
 
@@ -127,7 +137,7 @@ public final class MemoryDisk implements Disk {
         }
         if (stepsUntilCut >= 0 && stepsUntilCut-- == 0) {
             onCut.run();
-            throw new PowerCut();
+            throw new Abandoned();
         }
     }
 
