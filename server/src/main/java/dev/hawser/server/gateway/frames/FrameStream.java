@@ -210,8 +210,7 @@ public final class FrameStream {
             open.wantIfPast(routes, capture.lowest());
             return null;
         }
-        // Without shares any time is a true view, but one that a server has not named could hold up the next open.
-        Frame frame = capture.toFrame(open.size() == 0 ? Math.max(view, hurryTo) : capture.highest(), counts);
+        Frame frame = capture.toFrame(open.size() == 0 ? viewWithoutShares() : capture.highest(), counts);
         if (onBeat && capture.newestEntry() > frame.view()) {
             fetchHeldBack(capture.newestEntry(), frame);
         }
@@ -220,6 +219,11 @@ public final class FrameStream {
         }
         probeUnderWay = probes.advance(open, frame.view());
         return frame;
+    }
+
+    /** Any time would be true, but one that no group has logged could hold up the next open. */
+    private long viewWithoutShares() {
+        return Math.max(view, Math.max(hurryTo, routes.hub().loggedTime()));
     }
 
     /** One group has entries that another's closed time keeps from the process. */
@@ -235,7 +239,7 @@ public final class FrameStream {
     private boolean isWorthSending(Frame frame) {
         return !frame.isEmpty()
                 || probes.canAdvance(open, frame.view())
-                || (open.size() > 0 && routes.loop().nowMicros() - lastFrameAtMicros >= QUIET_MICROS);
+                || routes.loop().nowMicros() - lastFrameAtMicros >= QUIET_MICROS;
     }
 
     private void awaitClosed(long time) {

@@ -66,25 +66,29 @@ final class Requests {
         }
         if (admit(open.request(), bytes, Rights.lacking(caller.identity(), Right.READ, names))) {
             Answer<List<ShareEntry>> found = answer(open.request(), bytes, shares -> join(open.request(), shares));
-            List<String> uncreatable = names.stream()
-                    .filter(name -> open.create() && !caller.identity().may(Right.WRITE, name))
-                    .toList();
-            if (uncreatable.isEmpty()) {
-                services.catalog().find(names, open.create(), loop, found);
+            if (open.create()) {
+                findOrCreate(names, found);
             } else {
-                // Those that the identity may not create must exist already, and then never cease to.
-                Answer<List<ShareEntry>> exist = Answer.of(
-                        existing -> services.catalog().find(names, true, loop, found),
-                        problem -> found.fail(
-                                problem.code() == Code.NO_SUCH_SHARE
-                                        ? new Problem(
-                                                Code.FORBIDDEN,
-                                                "creating a share takes the write right, which the token does not grant on "
-                                                        + uncreatable)
-                                        : problem));
-                services.catalog().find(uncreatable, false, loop, exist);
+                services.catalog().find(names, false, loop, found);
             }
         }
+    }
+
+    /** The shares that the identity may not create must exist already, and a share never ceases to. */
+    private void findOrCreate(List<String> names, Answer<List<ShareEntry>> found) {
+        List<String> uncreatable = names.stream()
+                .filter(name -> !caller.identity().may(Right.WRITE, name))
+                .toList();
+        Runnable create = () -> services.catalog().find(names, true, loop, found);
+        if (uncreatable.isEmpty()) {
+            create.run();
+            return;
+        }
+        Consumer<Problem> onProblem = problem -> found.fail(
+                problem.code() == Code.NO_SUCH_SHARE
+                        ? new Problem(Code.FORBIDDEN, "creating a share takes the write right on it: " + problem.text())
+                        : problem);
+        services.catalog().find(uncreatable, false, loop, Answer.of(existing -> create.run(), onProblem));
     }
 
     private void join(int request, List<ShareEntry> shares) {

@@ -1,0 +1,140 @@
+package dev.hawser.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToGateway.Open;
+import dev.hawser.kernel.wire.ToGateway.Renew;
+import dev.hawser.kernel.wire.ToGateway.Submit;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToProcess.Failed;
+import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.server.gateway.access.Grant;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.peers.ToGroup;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AccessTest {
+    private static final int CLERK = 5;
+    private static final Grant WRITE_YARD = new Grant(Right.WRITE, "yard*");
+    private static final Grant READ_BERTH = new Grant(Right.READ, "berth*");
+
+    private final Scene scene = new Scene();
+    private final ScriptedProcess clerk =
+            scene.processAs(token(CLERK, WRITE_YARD, READ_BERTH), scene.yard, scene.berth);
+
+    @Test
+    void patternsMatchWholeNames() {
+        var identity = new Identity(
+                "x",
+                1,
+                Identity.FOREVER,
+                List.of(
+                        new Grant(Right.WRITE, "ab*ba"),
+                        new Grant(Right.READ, "y/*/in*"),
+                        new Grant(Right.READ, "gate")));
+        assertThat(List.of("abba", "ab/x/ba", "y/1/2/in", "gate")).allMatch(name -> identity.may(Right.READ, name));
+        assertThat(List.of("aba", "abbax", "y/in", "gate2", "")).noneMatch(name -> identity.may(Right.READ, name));
+        assertThat(identity.may(Right.WRITE, "gate")).isFalse();
+    }
+
+    @Test
+    void sharesWithoutTheReadRightCannotBeOpenedResumedOrListed() {
+        clerk.say(new Open(2, List.of("gate"), false), new ToGateway.ListShares(3, ""));
+        assertThat(failure()).isEqualTo(Code.FORBIDDEN);
+        assertThat(clerk.takeOne(ToProcess.ShareNames.class).names()).containsExactly("yard", "berth");
+
+        var resuming = new ScriptedProcess(scene);
+        resuming.say(new ToGateway.Hello(ToGateway.VERSION, 0, token(CLERK, WRITE_YARD), 0, List.of(scene.gate.id())));
+        assertThat(resuming.goodbye()).isEqualTo(Code.FORBIDDEN);
+    }
+
+    @Test
+    void creatingTakesTheWriteRight() {
+        clerk.say(new Open(2, List.of("berth/new"), true));
+        assertThat(failure()).isEqualTo(Code.FORBIDDEN);
+        assertThat(scene.catalog.share("berth/new")).isNull();
+
+        clerk.say(new Open(3, List.of("yard/new", "berth"), true));
+        scene.runMillis(5);
+        clerk.takeOne(ToProcess.Opened.class);
+    }
+
+    @Test
+    void aCommitNeedsTheWriteRightOnEveryShareThatItWrites() {
+        clerk.say(new Submit(scene.attempt(scene.newId(CLERK), scene.yard, scene.berth)));
+        assertThat(refusal()).isEqualTo(Code.FORBIDDEN);
+        assertThat(scene.first.take(ToGroup.Validate.class)).isEmpty();
+    }
+
+    @Test
+    void theTransactionsOfOthersCannotBeForgedFencedOrQueuedFor() {
+        TxId foreign = scene.newId(6);
+        List<Claim> claims = List.of(new Claim(scene.yard.id(), Key.of("k"), Claim.Mode.WRITE));
+        clerk.say(
+                new Submit(scene.attempt(foreign, scene.yard)),
+                new ToGateway.Resolve(2, foreign),
+                new ToGateway.AskTurn(foreign, 1, 0, 1_000, "", claims));
+        assertThat(refusal()).isEqualTo(Code.FORBIDDEN);
+        assertThat(failure()).isEqualTo(Code.FORBIDDEN);
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
+        assertThat(scene.first.take(ToGroup.QueueForTurn.class)).isEmpty();
+
+        scene.processAs(token(9, new Grant(Right.ADMIN, "*"))).say(new ToGateway.Resolve(1, foreign));
+        assertThat(scene.first.take(ToGroup.Fence.class)).hasSize(1);
+    }
+
+    @Test
+    void commandsTakeTheAdminRightOnEveryShare() {
+        ScriptedProcess partial = scene.processAs(token(9, new Grant(Right.ADMIN, "yard*")));
+        partial.say(new ToGateway.Admin(1, "status", "{}"));
+        assertThat(partial.takeOne(Failed.class).problem().code()).isEqualTo(Code.FORBIDDEN);
+    }
+
+    @Test
+    void aSessionLastsAsLongAsItsLatestToken() {
+        scene.runMillis(4_000);
+        clerk.say(new Renew(token(CLERK, WRITE_YARD, READ_BERTH)));
+        scene.runMillis(4_900);
+        assertThat(clerk.closed).isFalse();
+        scene.runMillis(200);
+        assertThat(clerk.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
+    }
+
+    @Test
+    void aRenewalThatTakesRightsAwayCountsAtOnce() {
+        clerk.say(new Renew(token(CLERK, new Grant(Right.READ, "*"))));
+        clerk.say(new Submit(scene.attempt(scene.newId(CLERK), scene.yard)));
+        assertThat(refusal()).isEqualTo(Code.FORBIDDEN);
+
+        clerk.say(new Renew(token(CLERK, READ_BERTH)));
+        assertThat(clerk.goodbye()).isEqualTo(Code.FORBIDDEN);
+    }
+
+    @Test
+    void aSessionCannotChangeItsIdentity() {
+        clerk.say(new Renew(token(6, WRITE_YARD, READ_BERTH)));
+        assertThat(clerk.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
+    }
+
+    private String token(int owner, Grant... grants) {
+        String token = "token " + scene.identities.size();
+        scene.identities.put(token, new Identity("user " + owner, owner, Micros.ofSeconds(5), List.of(grants)));
+        return token;
+    }
+
+    private Code failure() {
+        return clerk.takeOne(Failed.class).problem().code();
+    }
+
+    private Code refusal() {
+        return clerk.takeOne(Refused.class).problem().code();
+    }
+}

@@ -1,0 +1,232 @@
+package dev.hawser.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Denial.Reason;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToGateway.Submit;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToProcess.Committed;
+import dev.hawser.kernel.wire.ToProcess.Denied;
+import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToGroup.Validate;
+import dev.hawser.server.peers.Vote;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class CommitsTest {
+    private final Scene scene = new Scene(GatewaySettings.DEFAULT.withLimits(100, 2_000, 3_000));
+    private final ShareEntry yard = scene.yard;
+    private final ShareEntry berth = scene.berth;
+    private final ScriptedProcess process = scene.process(yard, berth, scene.gate);
+
+    @Test
+    void eachGroupGetsItsOwnPartsAndTheCommitIsAtTheHighestProposal() {
+        Attempt attempt = scene.submit(process, yard, berth, scene.gate);
+        Validate toFirst = scene.first.take(Validate.class).get(0);
+        Validate toSecond = scene.second.take(Validate.class).get(0);
+        assertThat(toFirst.groups()).containsExactly(1, 2);
+        assertThat(toFirst.attempt().parts()).extracting(Part::share).containsExactly(yard.id(), scene.gate.id());
+        assertThat(toSecond.attempt().parts()).extracting(Part::share).containsExactly(berth.id());
+        assertThat(toFirst.attempt().rank())
+                .isEqualTo(toSecond.attempt().rank())
+                .isEqualTo(scene.clock.now());
+
+        scene.first.vote(attempt, new Vote.Yes(Scene.START + 9));
+        scene.first.vote(attempt, new Vote.Yes(Scene.START + 9));
+        assertThat(process.take(Committed.class)).isEmpty();
+        scene.second.vote(attempt, new Vote.Yes(Scene.START + 5));
+        assertThat(process.takeOne(Committed.class).time()).isEqualTo(Scene.START + 9);
+    }
+
+    @Test
+    void oneGroupThatKnowsTheCommitIsEnough() {
+        Attempt attempt = scene.submit(process, yard, berth);
+        scene.second.vote(attempt, new Vote.Committed(Scene.START + 3));
+        assertThat(process.takeOne(Committed.class).time()).isEqualTo(Scene.START + 3);
+    }
+
+    @Test
+    void theWritersFrameFollowsWithNoTimerEvenIfAnotherGroupIsQuiet() {
+        Attempt attempt = scene.submit(process, yard);
+        long time = scene.first.commit(yard, Scene.set("k", 1));
+        scene.first.vote(attempt, new Vote.Committed(time));
+        assertThat(process.view).isGreaterThanOrEqualTo(time);
+        assertThat(process.counters(yard)).containsKey("k");
+    }
+
+    @Test
+    void aVerdictAndItsFrameShareAPacket() {
+        ScriptedProcess writer = scene.process(yard);
+        Attempt attempt = scene.submit(writer, yard);
+        writer.packets.clear();
+        scene.first.vote(attempt, new Vote.Committed(scene.first.commit(yard, Scene.set("k", 1))));
+        assertThat(writer.packets).hasSize(1);
+        assertThat(writer.packets.get(0))
+                .hasExactlyElementsOfTypes(Committed.class, ToProcess.FramePart.class, ToProcess.FrameEnd.class);
+    }
+
+    @Test
+    void anAttemptThatWritesNothingIsCheckedAndItsSnapshotGoesNoFurther() {
+        long forged = scene.clock.now() + Micros.ofSeconds(100);
+        var part = new Part(yard.id(), List.of(Key.of("k")), List.of(), List.of());
+        var attempt = new Attempt(scene.newId(0), 1, 0, forged, 0, List.of(part));
+        process.say(new Submit(attempt));
+        assertThat(scene.first.take(ToGroup.Check.class)).hasSize(1);
+        scene.first.vote(attempt, new Vote.Yes(forged));
+        process.takeOne(Committed.class);
+        assertThat(scene.first.take(ToGroup.Want.class)).allMatch(want -> want.time() < forged);
+    }
+
+    @Test
+    void aConflictIsReportedAtOnceWithTheRank() {
+        Attempt attempt = scene.submit(process, yard, berth);
+        scene.first.vote(attempt, no(Reason.CONFLICT));
+        assertThat(process.takeOne(Denied.class).rank()).isEqualTo(scene.clock.now());
+    }
+
+    @Test
+    void aFailedGuardGivesWayToAStaleReadInAnotherGroup() {
+        Attempt attempt = scene.submit(process, yard, berth);
+        scene.first.vote(attempt, no(Reason.GUARD_FAILED));
+        scene.second.vote(attempt, no(Reason.CONFLICT));
+        assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.CONFLICT);
+    }
+
+    @Test
+    void aFailedGuardStandsIfTheOtherGroupOnlyGaveUpOrIsSilent() {
+        Attempt attempt = scene.submit(process, yard, berth);
+        scene.first.vote(attempt, no(Reason.ABANDONED));
+        scene.second.vote(attempt, no(Reason.GUARD_FAILED));
+        assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.GUARD_FAILED);
+
+        scene.first.vote(scene.submit(process, yard, berth), no(Reason.GUARD_FAILED));
+        scene.runMillis(300);
+        assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.GUARD_FAILED);
+    }
+
+    @Test
+    void onlyGroupsThatHaveNotVotedAreAskedAgain() {
+        scene.first.vote(scene.submit(process, yard, berth), new Vote.Yes(Scene.START));
+        scene.runMillis(400);
+        scene.first.failOver();
+        scene.second.failOver();
+        scene.settle();
+        assertThat(scene.first.take(Validate.class)).hasSize(1);
+        assertThat(scene.second.take(Validate.class)).hasSize(3);
+    }
+
+    @Test
+    void duringAFailoverNoPartIsSentUntilAllCanBe() {
+        scene.second.up = false;
+        scene.runMillis(500);
+        scene.submit(process, yard, berth);
+        scene.runMillis(700);
+        assertThat(scene.first.take(Validate.class)).isEmpty();
+
+        scene.second.failOver();
+        scene.runMillis(60);
+        assertThat(scene.first.take(Validate.class)).hasSize(1);
+        assertThat(scene.second.take(Validate.class)).hasSize(1);
+        assertThat(process.take(Refused.class)).isEmpty();
+    }
+
+    @Test
+    void whenAGroupStaysAwayOnlyWhatWasNeverSentIsRefused() {
+        scene.second.up = false;
+        scene.submit(process, yard, berth);
+        scene.runMillis(500);
+        Attempt held = scene.submit(process, yard, berth);
+        scene.runMillis(5_000);
+        Refused refused = process.takeOne(Refused.class);
+        assertThat(refused.id()).isEqualTo(held.id());
+        assertThat(refused.problem().code()).isEqualTo(Code.UNAVAILABLE);
+        assertThat(scene.first.take(Validate.class))
+                .noneMatch(sent -> sent.attempt().id().equals(held.id()));
+    }
+
+    @Test
+    void anExpiredIdIsRefusedUnlessThisCopyMayHaveCommitted() {
+        scene.first.vote(scene.submit(process, yard), new Vote.Expired());
+        process.takeOne(Refused.class);
+
+        Attempt repeated = scene.submit(process, yard);
+        scene.runMillis(400);
+        scene.first.vote(repeated, new Vote.Expired());
+        assertThat(process.take(Refused.class)).isEmpty();
+        assertThat(process.take(Denied.class)).isEmpty();
+    }
+
+    @Test
+    void aProcessThatComesBackHearsTheVerdictInItsNewSession() {
+        Attempt attempt = scene.submit(process, yard);
+        ScriptedProcess back = scene.process(yard);
+        back.say(new Submit(attempt));
+        process.disconnect();
+        scene.runMillis(100);
+        scene.first.vote(attempt, new Vote.Committed(Scene.START));
+        back.takeOne(Committed.class);
+        assertThat(scene.report().commitsInFlight()).isZero();
+    }
+
+    @Test
+    void aShareThatIsNotOpenCannotBeWritten() {
+        process.say(new ToGateway.Close(berth.id()));
+        scene.submit(process, berth);
+        assertThat(process.takeOne(Refused.class).problem().code()).isEqualTo(Code.INVALID);
+    }
+
+    @Test
+    void aGreedySessionGetsHalfTheLaneAndLeavesRoomForOthers() {
+        for (int i = 0; i < 4_000; i++) {
+            scene.submit(process, yard);
+        }
+        assertThat(scene.first.take(Validate.class)).hasSize(1_500);
+        assertThat(process.take(Refused.class))
+                .hasSize(2_500)
+                .allMatch(refused -> refused.problem().code() == Code.OVERLOADED);
+
+        scene.submit(scene.process(yard), yard);
+        assertThat(scene.first.take(Validate.class)).hasSize(1);
+    }
+
+    @Test
+    void anOverloadedGroupIsKeptBusyAndItsQueueShort() {
+        Set<TxId> seen = new HashSet<>();
+        Deque<Attempt> queue = new ArrayDeque<>();
+        int repeats = 0;
+        for (int millis = 0; millis < 6_000; millis++) {
+            scene.submit(process, yard);
+            scene.submit(process, yard);
+            for (Validate validate : scene.first.take(Validate.class)) {
+                if (seen.add(validate.attempt().id())) {
+                    queue.add(validate.attempt());
+                } else if (millis > 3_000) {
+                    repeats++;
+                }
+            }
+            scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
+            assertThat(millis < 3_000 || queue.size() < 600).isTrue();
+            scene.first.take(ToGroup.class);
+            scene.runMillis(1);
+        }
+        assertThat(repeats).isZero();
+    }
+
+    private static Vote no(Reason reason) {
+        return new Vote.No(Denial.of(reason));
+    }
+}

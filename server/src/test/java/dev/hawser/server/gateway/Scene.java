@@ -1,0 +1,178 @@
+package dev.hawser.server.gateway;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToGroup;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A real gateway on one hand-driven loop, between scripted processes and the scripted leaders of two groups. */
+final class Scene implements Mesh {
+    /** Cluster time when the scene begins. */
+    static final long START = Micros.ofSeconds(10_000);
+
+    final HandLoop loop = new HandLoop();
+    final ClusterClock clock = new ClusterClock(loop::nowMicros);
+    final Leaders leaders = new Leaders(loop::nowMicros);
+    final ScriptedCatalog catalog = new ScriptedCatalog(2);
+    final ShareEntry yard = catalog.add("yard", 1);
+    final ShareEntry berth = catalog.add("berth", 2);
+    final ShareEntry gate = catalog.add("gate", 1);
+    final Map<String, Identity> identities = new HashMap<>(Map.of("", Identity.UNRESTRICTED));
+    final ScriptedLeader first = new ScriptedLeader(this, 1);
+    final ScriptedLeader second = new ScriptedLeader(this, 2);
+    final Gateway gateway;
+
+    /** Gives the delay of each copy of a message between servers that arrives. */
+    Function<Message, List<Long>> network = message -> List.of(0L);
+
+    private final Map<Mailbox.Kind, Receiver> receivers = new HashMap<>();
+    private long births = START;
+
+    Scene() {
+        this(GatewaySettings.DEFAULT);
+    }
+
+    Scene(GatewaySettings settings) {
+        clock.witness(START);
+        gateway = new Gateway(settings, this, clock, leaders, catalog, this::authenticate, loop, List.of(loop));
+        gateway.start();
+        settle();
+    }
+
+    private void authenticate(String token, Authenticator.Answer answer) {
+        Identity identity = identities.get(token);
+        if (identity == null) {
+            answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "no such token"));
+        } else {
+            answer.accept(identity);
+        }
+    }
+
+    /** Lets all happen that takes no time, and so needs no timer. */
+    void settle() {
+        loop.runFor(0);
+    }
+
+    void runMillis(long millis) {
+        loop.runFor(Micros.ofMillis(millis));
+    }
+
+    /** Connects a process and opens the shares. */
+    ScriptedProcess process(ShareEntry... shares) {
+        return processAs("", shares);
+    }
+
+    ScriptedProcess processAs(String token, ShareEntry... shares) {
+        var process = new ScriptedProcess(this);
+        process.say(new ToGateway.Hello(ToGateway.VERSION, 0, token, 0, List.of()));
+        if (shares.length > 0) {
+            process.askToOpen(shares);
+            runMillis(5);
+            process.takeOne(ToProcess.Opened.class);
+            process.sections.clear();
+        }
+        return process;
+    }
+
+    GatewayReport report() {
+        CompletableFuture<GatewayReport> report = gateway.report();
+        settle();
+        return report.join();
+    }
+
+    TxId newId(int owner) {
+        return new TxId(owner, 7, ++births);
+    }
+
+    /** Returns an attempt that writes a key in each of the shares. */
+    Attempt attempt(TxId id, ShareEntry... shares) {
+        List<Part> parts = Arrays.stream(shares)
+                .map(share -> new Part(share.id(), List.of(), List.of(), List.of(set("k", 1))))
+                .toList();
+        return new Attempt(id, 1, 0, START, 0, parts);
+    }
+
+    /** Has the process submit a new attempt that writes the shares. */
+    Attempt submit(ScriptedProcess process, ShareEntry... shares) {
+        Attempt attempt = attempt(newId(0), shares);
+        process.say(new ToGateway.Submit(attempt));
+        return attempt;
+    }
+
+    static Change set(String key, long value) {
+        return new Change.Put(Key.of(key), Counter.holding(value));
+    }
+
+    static Change add(String key, long delta) {
+        return new Change.Add(Key.of(key), delta);
+    }
+
+    static Change delete(String key) {
+        return new Change.Delete(Key.of(key));
+    }
+
+    static Change filler(String key, int bytes) {
+        return new Change.Put(Key.of(key), Fields.of("f", new byte[bytes]));
+    }
+
+    void deliver(Mailbox.Kind kind, Message message) {
+        var parcel = new ByteWriter().writeLong(clock.now());
+        message.write(parcel);
+        carry(message, () -> Objects.requireNonNull(receivers.get(kind)).receive(11, parcel.toArray()));
+    }
+
+    private void carry(Message message, Runnable arrival) {
+        network.apply(message).forEach(delayMicros -> loop.schedule(delayMicros, arrival));
+    }
+
+    @Override
+    public int self() {
+        return 1;
+    }
+
+    @Override
+    public void send(Mailbox to, byte[] parcel) {
+        var in = new ByteReader(parcel);
+        in.readLong();
+        while (in.hasMore()) {
+            ToGroup message = ToGroup.read(in);
+            carry(message, () -> (to.number() == 1 ? first : second).receive(message));
+        }
+    }
+
+    @Override
+    public void open(Mailbox.Kind kind, int number, Loop on, Receiver receiver) {
+        receivers.put(kind, receiver);
+    }
+
+    @Override
+    public void close(Mailbox.Kind kind, int number) {
+        receivers.remove(kind);
+    }
+}

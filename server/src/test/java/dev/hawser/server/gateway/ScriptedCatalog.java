@@ -1,0 +1,114 @@
+package dev.hawser.server.gateway;
+
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.ShareEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A directory in a map. */
+final class ScriptedCatalog implements Catalog {
+    static final long CLUSTER = 42;
+
+    private final int groupCount;
+    private final List<ShareEntry> shares = new ArrayList<>();
+
+    /** How many groups a fence finds, which can be more than this server's copy has. */
+    int groupsAtFence;
+
+    ScriptedCatalog(int groupCount) {
+        this.groupCount = groupCount;
+        this.groupsAtFence = groupCount;
+    }
+
+    ShareEntry add(String name, int group) {
+        var share = new ShareEntry(shares.size() + 1, name, group);
+        shares.add(share);
+        return share;
+    }
+
+    @Override
+    public List<Integer> servers() {
+        return List.of();
+    }
+
+    @Override
+    public int groupCount() {
+        return groupCount;
+    }
+
+    @Override
+    public long cluster() {
+        return CLUSTER;
+    }
+
+    @Override
+    public List<String> gateways() {
+        return List.of();
+    }
+
+    @Override
+    public @Nullable ShareEntry share(int id) {
+        return id >= 1 && id <= shares.size() ? shares.get(id - 1) : null;
+    }
+
+    @Override
+    public @Nullable ShareEntry share(String name) {
+        return shares.stream()
+                .filter(share -> share.name().equals(name))
+                .findAny()
+                .orElse(null);
+    }
+
+    @Override
+    public void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer) {
+        for (String name : names) {
+            if (create && share(name) == null) {
+                add(name, 1);
+            }
+        }
+        findAll(names, this::share, answer.on(loop));
+    }
+
+    @Override
+    public void findByIds(List<Integer> ids, Loop loop, Answer<List<ShareEntry>> answer) {
+        findAll(ids, this::share, answer.on(loop));
+    }
+
+    private static <K> void findAll(
+            List<K> keys, Function<K, @Nullable ShareEntry> lookUp, Answer<List<ShareEntry>> answer) {
+        List<ShareEntry> found = new ArrayList<>();
+        for (K key : keys) {
+            ShareEntry share = lookUp.apply(key);
+            if (share == null) {
+                answer.fail(new Problem(Problem.Code.NO_SUCH_SHARE, key.toString()));
+                return;
+            }
+            found.add(share);
+        }
+        answer.accept(found);
+    }
+
+    @Override
+    public void list(String prefix, Loop loop, Answer<List<ShareEntry>> answer) {
+        answer.on(loop)
+                .accept(shares.stream()
+                        .filter(share -> share.name().startsWith(prefix))
+                        .toList());
+    }
+
+    @Override
+    public void fence(TxId id, Loop loop, Answer<Integer> answer) {
+        answer.on(loop).accept(groupsAtFence);
+    }
+
+    @Override
+    public void admin(String command, String arguments, Loop loop, Answer<String> answer) {
+        answer.on(loop).accept("{}");
+    }
+}

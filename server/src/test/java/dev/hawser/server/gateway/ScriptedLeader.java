@@ -1,0 +1,205 @@
+package dev.hawser.server.gateway;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.ToHub.Feed;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareCopy;
+import dev.hawser.server.shares.ShareObjects;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Plays one group's leader. It serves the feed, copies and latest times by itself, and leaves commits, votes and turns
+ * to the test.
+ */
+final class ScriptedLeader {
+    private static final int CHUNK_BYTES = 200;
+
+    final int group;
+
+    /** Whether it announces itself and hears anything. */
+    boolean up = true;
+
+    /** Whether it hears the gateway. Without, it goes on announcing and feeding. */
+    boolean hearing = true;
+
+    boolean servingCopies = true;
+
+    /** How long its log takes for a batch. */
+    long batchMicros = 0;
+
+    private final Scene scene;
+    private final List<ToGroup> received = new ArrayList<>();
+    private final Map<Integer, ShareObjects> shares = new HashMap<>();
+    private final TreeMap<Long, Feed> feedByPreviousIndex = new TreeMap<>();
+    private final Map<Long, FrozenCopy> copies = new HashMap<>();
+    private final TreeSet<Long> proposals = new TreeSet<>();
+    private int term = 1;
+    private long index = 1;
+    private long last = 1;
+    private long closed = 1;
+    private long sentIndex;
+
+    private record FrozenCopy(long index, List<byte[]> chunks) {}
+
+    ScriptedLeader(Scene scene, int group) {
+        this.scene = scene;
+        this.group = group;
+        scene.loop.every(Leaders.ANNOUNCE_PERIOD_MICROS, this::announce);
+        announce();
+    }
+
+    /** Returns the messages of a kind that have come since it was last asked for that kind. */
+    <M extends ToGroup> List<M> take(Class<M> kind) {
+        List<M> taken =
+                received.stream().filter(kind::isInstance).map(kind::cast).toList();
+        received.removeIf(kind::isInstance);
+        return taken;
+    }
+
+    /** Commits changes to a share now, and returns the time. */
+    long commit(ShareEntry share, Change... changes) {
+        long time = prepare();
+        decide(time, time, share, changes);
+        return time;
+    }
+
+    /** Returns a proposal, which the closed time stays below until it is decided. */
+    long prepare() {
+        last = Math.max(last + 1, scene.clock.now());
+        proposals.add(last);
+        return last;
+    }
+
+    void decide(long proposal, long time, ShareEntry share, Change... changes) {
+        proposals.remove(proposal);
+        var encoded = new ByteWriter();
+        for (Change change : changes) {
+            change.write(encoded);
+            objects(share.id()).apply(change, time);
+        }
+        var entries = new ByteWriter().writeVarint(share.id());
+        new LogEntry(time, new TxId(0, group, index), encoded.toSlice()).write(entries);
+        log(time, entries.toArray());
+    }
+
+    void vote(Attempt attempt, Vote vote) {
+        tell(new ToLane.Voted(AttemptId.of(attempt), group, vote));
+    }
+
+    void tell(ToLane message) {
+        scene.deliver(Mailbox.Kind.LANE, message);
+        scene.settle();
+    }
+
+    void failOver() {
+        term++;
+        up = true;
+        sentIndex = 0;
+        copies.clear();
+        announce();
+    }
+
+    /** Forgets the feed so far, so that a hub that has missed some of it must start afresh. */
+    void forgetFeed() {
+        feedByPreviousIndex.clear();
+    }
+
+    void receive(ToGroup message) {
+        if (!up || !hearing) {
+            return;
+        }
+        received.add(message);
+        if (message instanceof ToGroup.Follow follow) {
+            follow(follow);
+        } else if (message instanceof ToGroup.Want want) {
+            afterBatch(want.time(), () -> {});
+        } else if (message instanceof ToGroup.AskLatest ask) {
+            afterBatch(0, () -> answerLatest(ask.round()));
+        } else if (message instanceof ToGroup.AskCopy ask && servingCopies) {
+            copy(ask);
+        }
+    }
+
+    private void afterBatch(long time, Runnable then) {
+        long stamp = Math.max(time, scene.clock.now());
+        scene.loop.schedule(batchMicros, () -> {
+            log(stamp, new byte[0]);
+            then.run();
+        });
+    }
+
+    private void answerLatest(long round) {
+        toHub(proposals.isEmpty() ? new ToHub.Latest(group, round, last) : new ToHub.Reached(group, round));
+    }
+
+    private void log(long time, byte[] entries) {
+        last = Math.max(last, time);
+        closed = proposals.isEmpty() ? last : proposals.first() - 1;
+        feedByPreviousIndex.put(index, new Feed(group, index, index + 1, closed, Slice.of(entries)));
+        index++;
+        sendFeed();
+    }
+
+    private void follow(ToGroup.Follow follow) {
+        if (follow.rewind() || follow.index() == 0 || sentIndex == 0) {
+            sentIndex = follow.index() == 0 ? -1 : follow.index();
+        }
+        sendFeed();
+    }
+
+    private void sendFeed() {
+        while (sentIndex != 0 && sentIndex < index) {
+            Feed next = feedByPreviousIndex.get(sentIndex);
+            toHub(next != null ? next : new ToHub.FeedStart(group, index, closed));
+            sentIndex = next != null ? next.index() : index;
+        }
+    }
+
+    private void copy(ToGroup.AskCopy ask) {
+        if (ask.chunk() == 0) {
+            ShareCopy frozen = objects(ask.share()).freeze();
+            List<byte[]> chunks = new ArrayList<>();
+            frozen.chunks(CHUNK_BYTES).forEachRemaining(chunks::add);
+            copies.putIfAbsent(ask.copy(), new FrozenCopy(index, chunks));
+        }
+        FrozenCopy copy = copies.get(ask.copy());
+        if (copy != null) {
+            boolean isLast = ask.chunk() == copy.chunks.size() - 1;
+            toHub(new ToHub.CopyChunk(
+                    group, ask.copy(), ask.chunk(), isLast, copy.index, Slice.of(copy.chunks.get(ask.chunk()))));
+        }
+    }
+
+    private ShareObjects objects(int share) {
+        return shares.computeIfAbsent(share, unused -> new ShareObjects());
+    }
+
+    private void toHub(ToHub message) {
+        if (up) {
+            scene.deliver(Mailbox.Kind.HUB, message);
+        }
+    }
+
+    private void announce() {
+        if (up) {
+            scene.leaders.heard(group, 10 + term, term, 0);
+        }
+    }
+}

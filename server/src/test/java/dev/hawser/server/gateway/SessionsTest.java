@@ -1,0 +1,158 @@
+package dev.hawser.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToGateway.Hello;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToProcess.Pulse;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.Vote;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SessionsTest {
+    private final Scene scene = new Scene(GatewaySettings.DEFAULT.withLimits(3, 100, 200));
+
+    @Test
+    void aHelloThatCannotBeServedIsToldWhy() {
+        assertThat(greet(new Hello(99, 0, "", 0, List.of()))).isEqualTo(Code.WRONG_VERSION);
+        assertThat(greet(new Hello(ToGateway.VERSION, 7, "", 0, List.of()))).isEqualTo(Code.WRONG_CLUSTER);
+        assertThat(greet(new Hello(ToGateway.VERSION, 0, "forged", 0, List.of())))
+                .isEqualTo(Code.UNAUTHENTICATED);
+        assertThat(greet(new Hello(ToGateway.VERSION, 0, "", Long.MAX_VALUE, List.of())))
+                .isEqualTo(Code.INVALID);
+        assertThat(greet(new Hello(ToGateway.VERSION, 0, "", 0, List.of(77)))).isEqualTo(Code.NO_SUCH_SHARE);
+        assertThat(greet(new ToGateway.Probe(1))).isEqualTo(Code.MALFORMED);
+        assertThat(scene.process().closed).isFalse();
+    }
+
+    @Test
+    void aFullGatewaySendsNewcomersElsewhereUntilThereIsRoom() {
+        ScriptedProcess leaving = scene.process();
+        scene.process();
+        scene.process();
+        assertThat(scene.process().goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+        leaving.disconnect();
+        assertThat(scene.process().closed).isFalse();
+    }
+
+    @Test
+    void aTimeFromTheFarFutureCostsTheSenderItsSession() {
+        ScriptedProcess forger = scene.process(scene.yard);
+        forger.say(new ToGateway.Submit(scene.attempt(new TxId(0, 1, Long.MAX_VALUE), scene.yard)));
+        assertThat(forger.goodbye()).isEqualTo(Code.MALFORMED);
+        assertThat(scene.first.take(ToGroup.Validate.class)).isEmpty();
+    }
+
+    @Test
+    void silentLinksAreClosed() {
+        var mute = new ScriptedProcess(scene);
+        ScriptedProcess paused = scene.process(scene.yard);
+        ScriptedProcess lively = scene.process(scene.yard);
+        paused.stopProbing();
+        scene.runMillis(5_200);
+        assertThat(mute.closed).isTrue();
+        assertThat(paused.closed).isFalse();
+        scene.runMillis(5_000);
+        assertThat(paused.closed).isTrue();
+        assertThat(lively.closed).isFalse();
+    }
+
+    @Test
+    void aGatewayThatWasPausedBlamesNobody() {
+        ScriptedProcess process = scene.process(scene.yard);
+        scene.loop.pauseFor(Micros.ofSeconds(30));
+        scene.runMillis(500);
+        assertThat(process.closed).isFalse();
+        assertThat(process.take(Pulse.class))
+                .allMatch(pulse -> pulse.unavailable().isEmpty());
+    }
+
+    @Test
+    void aProcessThatAsksButNeverReadsIsOwedABoundedAmountAndThenDropped() {
+        ScriptedProcess deaf = scene.process(scene.yard);
+        deaf.congest();
+        for (int i = 0; i < 100_000; i++) {
+            deaf.probe();
+        }
+        assertThat(deaf.bytesReceived).isLessThan(300_000);
+        scene.runMillis(10_200);
+        assertThat(deaf.closed).isTrue();
+    }
+
+    @Test
+    void readingResumesWhenTheLinkDrains() {
+        ScriptedProcess slow = scene.process(scene.yard);
+        slow.congest();
+        while (slow.reading) {
+            slow.probe();
+        }
+        slow.drain();
+        assertThat(slow.reading).isTrue();
+    }
+
+    @Test
+    void aGroupThatCannotHearTheGatewayMakesItsSharesUnavailable() {
+        ScriptedProcess process = scene.process(scene.yard, scene.berth);
+        scene.second.hearing = false;
+        scene.runMillis(2_200);
+        process.take(Pulse.class);
+        process.probe();
+        assertThat(process.takeOne(Pulse.class).unavailable()).containsExactly(scene.berth.id());
+        assertThat(scene.report().unreachableGroups()).containsExactly(2);
+    }
+
+    @Test
+    void aGatewayThatIsCutOffSendsEverybodyElsewhereWithinTwoSeconds() {
+        ScriptedProcess process = scene.process(scene.yard);
+        scene.first.hearing = false;
+        scene.second.hearing = false;
+        scene.runMillis(1_700);
+        assertThat(process.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+        assertThat(scene.process().goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+
+        scene.second.hearing = true;
+        scene.runMillis(150);
+        assertThat(scene.gateway.isReady()).isTrue();
+    }
+
+    @Test
+    void groupsThatOnlyWaitForUndecidedAttemptsDoNotCountAsCutOff() {
+        ScriptedProcess process = scene.process(scene.yard);
+        scene.first.prepare();
+        scene.second.prepare();
+        scene.runMillis(2_500);
+        assertThat(process.closed).isFalse();
+    }
+
+    @Test
+    void drainingWaitsForCommitsInFlightAndFailsNone() {
+        ScriptedProcess idle = scene.process(scene.yard);
+        ScriptedProcess busy = scene.process(scene.yard);
+        Attempt attempt = scene.submit(busy, scene.yard);
+        CompletableFuture<Void> drained = scene.gateway.drain();
+        scene.submit(busy, scene.yard);
+        scene.runMillis(100);
+        assertThat(idle.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+        assertThat(drained).isNotDone();
+
+        scene.first.vote(attempt, new Vote.Committed(Scene.START));
+        scene.runMillis(100);
+        busy.takeOne(ToProcess.Committed.class);
+        assertThat(busy.take(ToProcess.Refused.class)).isEmpty();
+        assertThat(busy.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+        assertThat(drained).isDone();
+    }
+
+    private Code greet(ToGateway message) {
+        var process = new ScriptedProcess(scene);
+        process.say(message);
+        return process.goodbye();
+    }
+}

@@ -1,0 +1,152 @@
+package dev.hawser.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToProcess.TurnGranted;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.access.Grant;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.peers.ToGroup.LeaveTurn;
+import dev.hawser.server.peers.ToGroup.QueueForTurn;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.Vote;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TurnTakingTest {
+    private static final long LEASE_MICROS = Micros.ofSeconds(1);
+
+    private final Scene scene = new Scene();
+    private final ShareEntry yard = scene.yard;
+    private final ShareEntry berth = scene.berth;
+    private final ScriptedProcess process = scene.process(yard, berth);
+
+    @Test
+    void theGrantFollowsTheLatestWriteInOnePacketWithNoTimer() {
+        ScriptedProcess writer = scene.process(yard);
+        TxId id = ask(writer, 0, yard);
+        writer.packets.clear();
+        ready(scene.first, id, scene.first.commit(yard, Scene.set("k", 5)));
+        assertThat(writer.packets).hasSize(1);
+        assertThat(writer.packets.get(0))
+                .hasExactlyElementsOfTypes(ToProcess.FramePart.class, ToProcess.FrameEnd.class, TurnGranted.class);
+    }
+
+    @Test
+    void theGrantWaitsForEveryGroupAndForTheView() {
+        TxId id = ask(process, 0, yard, berth);
+        ready(scene.first, id, 0);
+        long undecided = scene.second.prepare();
+        assertThat(process.take(TurnGranted.class)).isEmpty();
+        ready(scene.second, id, scene.second.commit(berth, Scene.set("k", 5)));
+        scene.runMillis(100);
+        assertThat(process.take(TurnGranted.class)).isEmpty();
+
+        scene.second.decide(undecided, undecided, berth);
+        scene.settle();
+        process.takeOne(TurnGranted.class);
+        assertThat(process.counters(berth)).containsEntry("k", 5L);
+    }
+
+    @Test
+    void thePlaceIsKeptWithTheSameRankAcrossAFailover() {
+        ask(process, 0, yard);
+        long rank = scene.clock.now();
+        scene.runMillis(700);
+        scene.first.failOver();
+        scene.settle();
+        assertThat(scene.first.take(QueueForTurn.class)).hasSize(4).allMatch(request -> request.rank() == rank);
+    }
+
+    @Test
+    void anAttemptEndsTheTurnAtOnceOnlyWhereItDoesNotGo() {
+        TxId id = ask(process, 0, yard, berth);
+        Attempt attempt = scene.attempt(id, yard);
+        process.say(new ToGateway.Submit(attempt));
+        scene.runMillis(1_000);
+        assertThat(scene.first.take(QueueForTurn.class)).hasSize(1);
+        assertThat(scene.first.take(LeaveTurn.class)).isEmpty();
+        assertThat(scene.second.take(LeaveTurn.class)).hasSize(1);
+
+        scene.first.vote(attempt, new Vote.Committed(Scene.START));
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+    }
+
+    @Test
+    void aStalledHolderLosesItsTurnWhenTheLeaseRunsOut() {
+        TxId id = ask(process, 0, yard);
+        scene.runMillis(3_000);
+        ready(scene.first, id, 0);
+        scene.runMillis(999);
+        assertThat(scene.first.take(LeaveTurn.class)).isEmpty();
+        scene.runMillis(2);
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+        assertThat(scene.report().turns()).isZero();
+    }
+
+    @Test
+    void aHolderThatCannotBeSentItsFrameDoesNotKeepOthersWaiting() {
+        TxId id = ask(process, 0, yard);
+        process.congest();
+        ready(scene.first, id, scene.first.commit(yard, Scene.set("k", 5)));
+        scene.runMillis(1_100);
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+    }
+
+    @Test
+    void givingUpOrDisconnectingEndsTheTurn() {
+        process.say(new ToGateway.EndTurn(ask(process, 0, yard)));
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+
+        ask(process, 0, yard);
+        process.disconnect();
+        scene.settle();
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+    }
+
+    @Test
+    void aDeadGroupDoesNotLeaveTheKeysOfALiveOneHeld() {
+        scene.second.up = false;
+        ready(scene.first, ask(process, 0, yard, berth), 0);
+        scene.runMillis(2_300);
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+        process.takeOne(TurnGranted.class);
+    }
+
+    @Test
+    void aReaderHoldsWritersOffOnlyBrieflyAndThenMustRest() {
+        scene.identities.put(
+                "reader", new Identity("reader", 5, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
+        ScriptedProcess reader = scene.processAs("reader", yard);
+        ready(scene.first, ask(reader, 5, yard), 0);
+        scene.runMillis(510);
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+
+        scene.first.take(QueueForTurn.class);
+        ask(reader, 5, yard);
+        assertThat(scene.first.take(QueueForTurn.class)).isEmpty();
+        assertThat(reader.take(TurnGranted.class)).hasSize(2);
+    }
+
+    private TxId ask(ScriptedProcess asker, int owner, ShareEntry... shares) {
+        TxId id = scene.newId(owner);
+        List<Claim> claims = Arrays.stream(shares)
+                .map(share -> new Claim(share.id(), Key.of("k"), Claim.Mode.READ))
+                .toList();
+        asker.say(new ToGateway.AskTurn(id, 1, 0, LEASE_MICROS, "test", claims));
+        return id;
+    }
+
+    private static void ready(ScriptedLeader leader, TxId id, long time) {
+        leader.tell(new ToLane.TurnReady(id, 1, leader.group, time));
+    }
+}
