@@ -41,6 +41,7 @@ final class ScriptedProcess implements Link {
     long provenProbe;
     boolean closed;
     boolean reading = true;
+    boolean appliesFrames = true;
     long bytesReceived;
 
     /** The link is congested once it has been sent this many bytes. */
@@ -179,7 +180,7 @@ final class ScriptedProcess implements Link {
             welcomed = true;
         } else if (message instanceof ToProcess.Opened) {
             assertThat(staged).as("a frame under way at an Opened").isEmpty();
-        } else if (message instanceof FramePart part) {
+        } else if (message instanceof FramePart part && appliesFrames) {
             staged.add(part.section());
         } else if (message instanceof FrameEnd end) {
             assertThat(end.view()).isGreaterThanOrEqualTo(view);

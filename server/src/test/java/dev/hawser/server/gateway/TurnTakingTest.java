@@ -103,6 +103,14 @@ class TurnTakingTest {
     }
 
     @Test
+    void aProcessThatFallsSilentLosesItsPlace() {
+        ask(process, 0, yard);
+        process.stopProbing();
+        scene.runMillis(1_600);
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+    }
+
+    @Test
     void givingUpOrDisconnectingEndsTheTurn() {
         process.say(new ToGateway.EndTurn(ask(process, 0, yard)));
         assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
