@@ -24,7 +24,7 @@ public interface Ref<T> {
     /**
      * Returns the target.
      *
-     * @throws NoSuchElementException if there is none
+     * @throws java.util.NoSuchElementException if there is none
      */
     T require(ReadContext context);
 

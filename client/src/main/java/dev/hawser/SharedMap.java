@@ -18,7 +18,7 @@ public interface SharedMap<K, V> extends SharedCollection {
      * Returns a value that must be there. For one that another process may only just have written, use {@link #get}: a
      * transaction that throws is not run again on a fresher snapshot.
      *
-     * @throws NoSuchElementException if there is none
+     * @throws java.util.NoSuchElementException if there is none
      */
     V require(ReadContext context, K key);
 

@@ -73,7 +73,7 @@ public final class Host implements ReplicaHost {
         wal = new WriteAheadLog(recovery, guarded, walLoop, background, settings, this::onPinning);
     }
 
-    /** See {@link Replication#open}. */
+    /** See {@link dev.hawser.replication.Replication#open}. */
     public static ReplicaHost open(
             GuardedDisk disk, Mesh mesh, Loop walLoop, Loop background, ReplicationSettings settings)
             throws IOException {

@@ -126,7 +126,7 @@ public final class FrameStream {
         return open.size() == 0 ? 0 : Math.max(0, open.closed() - view);
     }
 
-    /** See {@link Caller#hurry}. */
+    /** See {@link dev.hawser.server.gateway.lane.Caller#hurry}. */
     public void hurry(long time) {
         if (time > view) {
             hurryFrom = Math.min(hurryFrom, time);
@@ -135,7 +135,7 @@ public final class FrameStream {
         }
     }
 
-    /** See {@link Caller#afterFrame}. */
+    /** See {@link dev.hawser.server.gateway.lane.Caller#afterFrame}. */
     public Timer afterFrame(long time, Runnable task) {
         if (time <= view) {
             task.run();
