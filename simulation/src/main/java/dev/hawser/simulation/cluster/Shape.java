@@ -91,7 +91,7 @@ public record Shape(
 
     private static GatewaySettings drawGateway(Dice dice) {
         return GatewaySettings.DEFAULT
-                .withLimits(100, dice.oneOf(4, 100, 100), dice.oneOf(8, 200, 200))
+                .withLimits(100, dice.oneOf(4, 100, 100), dice.oneOf(20, 200, 200))
                 .withBeat(millisBetween(dice, 20, 200))
                 .withTail(millisBetween(dice, 20, 5_000), (int) dice.scaled(200, 50_000))
                 .withRetentions(millisBetween(dice, 100, 20_000), millisBetween(dice, 50, 20_000));

@@ -28,7 +28,7 @@ public final class Wiretap {
             return true;
         });
         cluster.links().setTap((from, to, fromProcess, bytes) -> {
-            for (Message message : readAll(new ByteReader(bytes), fromProcess ? ToGateway::read : ToProcess::read)) {
+            for (Message message : unpack(fromProcess, bytes)) {
                 timeline.note(() -> "  %s > %s: %s".formatted(from, to, message));
             }
         });
@@ -42,6 +42,11 @@ public final class Wiretap {
             case LANE -> readParcel(parcel, ToLane::read);
             case RAFT, SERVER -> List.of();
         };
+    }
+
+    /** Returns the messages in what was sent on a link. */
+    public static List<Message> unpack(boolean fromProcess, byte[] bytes) {
+        return readAll(new ByteReader(bytes), fromProcess ? ToGateway::read : ToProcess::read);
     }
 
     private static List<Message> readParcel(byte[] parcel, Function<ByteReader, Message> decoder) {

@@ -54,7 +54,10 @@ public final class Model {
             checks.add(() -> {
                 long latest = of(subject).latestConfirmedBefore(beganNanos);
                 boolean fresh = of(subject).fitsFrom(attempt.steps(), latest, Fit.MATCHES);
-                expect(subject, Math.max(latest, time), fresh,
+                expect(
+                        subject,
+                        Math.max(latest, time),
+                        fresh,
                         () -> attempt + " committed, but missed a commit confirmed before it began");
             });
         }

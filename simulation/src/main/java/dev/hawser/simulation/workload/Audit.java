@@ -29,6 +29,7 @@ public final class Audit {
     private final Model model = new Model();
     private final List<Job> jobs = new ArrayList<>();
     private long lastValue;
+    private List<Read> finalState = List.of();
 
     public Audit(SimulatedCluster cluster, Lists lists) {
         this.cluster = cluster;
@@ -42,6 +43,7 @@ public final class Audit {
     public Job start(SimulatedClient client, Plan plan, TransactionOptions options) {
         var job = new Job(this, client, plan);
         jobs.add(job);
+        finalState = List.of();
         job.start(options);
         return job;
     }
@@ -78,18 +80,19 @@ public final class Audit {
         subjects.forEach(subject -> viewSubject(client, snapshot, subject));
     }
 
-    /** Records the client's view as the final state. Nothing may be in doubt in it. */
+    /** Takes the client's view as the final state, unless more transactions follow. Nothing may be in doubt in it. */
     public void settle(SimulatedClient client) {
         Snapshot snapshot = client.hawser().snapshot();
         List<Read> reads = new ArrayList<>();
         for (ListId list : lists.all(client.openShares())) {
             reads.add(Read.of(list, Lists.read(snapshot, client.share(list.share()), list)));
         }
-        record(new Event.Settled(reads));
+        finalState = reads;
     }
 
     /** Judges what has been recorded. If some outcomes are still unknown, the model cannot be replayed. */
     public Report judge() {
+        record(new Event.Settled(finalState));
         Report report = checker.check();
         Violation.require(report.isClean(), report::toString);
         if (jobs.stream().allMatch(job -> job.fate() != Fate.UNKNOWN)) {

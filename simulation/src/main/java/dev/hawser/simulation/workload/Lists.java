@@ -56,7 +56,7 @@ public final class Lists {
         return share.map("lists", Values.class);
     }
 
-    static List<Long> read(ReadContext context, Share share, ListId list) {
+    public static List<Long> read(ReadContext context, Share share, ListId list) {
         Values stored = in(share).get(context, list.key());
         return stored == null ? List.of() : stored.values();
     }

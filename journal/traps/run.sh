@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Plants each trap in a scratch copy of the files that it changes, and runs the simulation until a seed catches it.
+#
+#   journal/traps/run.sh [PATCH...]     default: all of them
+#   SEEDS=5000 THREADS=8                how many seeds a trap may survive, and how many run at once
+#
+# Prints one line for each trap, and exits non-zero if one survives or no longer applies. The sources are not touched.
+set -euo pipefail
+
+here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+root=$(cd "$here/../.." && pwd)
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+
+"$root/hawser" simulate --help >/dev/null # Builds, if need be.
+cp -r "$root"/cli/target/hawser-*/hawser-*/lib "$scratch/lib"
+(($#)) || set -- "$here"/*.patch
+
+plant() {
+  local files file
+  files=$(sed -n 's|^+++ b/||p' "$1")
+  rm -rf "$scratch/src" "$scratch/classes"
+  for file in $files; do
+    mkdir -p "$scratch/src/$(dirname "$file")"
+    cp "$root/$file" "$scratch/src/$file"
+  done
+  patch --silent -p1 -d "$scratch/src" <"$1" || return 1
+  # shellcheck disable=SC2086
+  (cd "$scratch/src" && javac -proc:none -nowarn -cp "$scratch/lib/*" -d "$scratch/classes" $files)
+}
+
+status=0
+for patch in "$@"; do
+  name=$(basename "$patch" .patch)
+  if ! plant "$patch" >&2; then
+    echo "$name | NO LONGER APPLIES"
+    status=1
+    continue
+  fi
+  output=$(java -XX:+UseParallelGC -cp "$scratch/classes:$scratch/lib/*" dev.hawser.cli.HawserCommand simulate \
+    --seeds "${SEEDS:-5000}" --max-failures 1 ${THREADS:+--threads "$THREADS"}) || true
+  # Of the seeds that were running when the first failed, the lowest failure is the one to report.
+  caught=$(awk '/^seed .* FAILED/ { if (!best || $2 < best) { best = $2; line = $0; getline more
+    if (line ~ /anomalies$/) line = "seed " best ": " more } } END { print line }' <<<"$output")
+  echo "$name | ${caught:-SURVIVED}" | cut -c1-260
+  [[ -n $caught ]] || status=1
+done
+exit $status

@@ -1,0 +1,56 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.InDoubtException;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.checker.history.ListId;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.workload.Job;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ParkingTest {
+    private final Scenario story = new Scenario(3, 3, 2);
+    private final SimulatedClient sender = story.connect();
+    private final SimulatedClient bystander = story.connect("share0");
+    private final List<ListId> lists = story.newLists(story.shares);
+
+    @Test
+    void aCommitInDoubtBlocksItsOwnObjectsAndNothingElse() {
+        Runnable mend = story.loseBallotsOf("share1");
+        Job stuck = story.startAppending(sender, lists);
+        story.passMillis(2_200);
+        assertThat(stuck.fate())
+                .as("the gateway has both votes, though neither group does")
+                .isEqualTo(Fate.COMMITTED);
+
+        story.append(bystander, story.newLists(List.of("share0")));
+
+        assertThatThrownBy(() -> story.length(bystander, lists.get(0))).isInstanceOf(InDoubtException.class);
+        Job waiting = story.startAppending(bystander, lists.subList(0, 1));
+        story.passMillis(500);
+        assertThat(waiting.isInFlight()).isTrue();
+
+        mend.run();
+
+        assertThat(story.await(waiting.ended()).fate()).isEqualTo(Fate.COMMITTED);
+        assertThat(story.length(bystander, lists.get(0))).isEqualTo(2);
+        story.recoverAndJudge(sender, bystander);
+    }
+
+    @Test
+    void aNewLeaderDoesNotBeginTheWaitForParkingAgain() {
+        Runnable mend = story.loseBallotsOf("share1");
+        story.startAppending(sender, lists);
+        story.passMillis(1_500);
+
+        story.leaderOf("share0").stop();
+        story.passMillis(1_000);
+
+        assertThatThrownBy(() -> story.length(bystander, lists.get(0))).isInstanceOf(InDoubtException.class);
+        mend.run();
+        story.recoverAndJudge(sender, bystander);
+    }
+}
