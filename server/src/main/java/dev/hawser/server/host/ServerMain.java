@@ -14,6 +14,7 @@ public final class ServerMain {
     public static final int WRONG_CONFIGURATION = 78;
 
     private static final int FAILED = 70;
+    private static final String MONITOR_REQUEST_SECONDS = "10";
 
     private ServerMain() {}
 
@@ -30,6 +31,8 @@ public final class ServerMain {
     /** Runs a server until the process is told to end, and never returns. */
     public static void run(ServerConfig config) throws InterruptedException {
         Logging.configure(config.logLevel());
+        // Without a limit, a few requests that never end would hold all of the monitor's threads.
+        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MONITOR_REQUEST_SECONDS);
         Logger log = LoggerFactory.getLogger(ServerMain.class);
         // State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
         Consumer<Throwable> halt = failure -> {

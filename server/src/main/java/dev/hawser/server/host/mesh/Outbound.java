@@ -133,7 +133,7 @@ final class Outbound {
         private void addHandlers(ChannelPipeline pipeline) {
             ServerTls tls = mesh.tls();
             if (tls != null) {
-                pipeline.addLast(tls.newConnectingHandler(pipeline.channel().alloc()));
+                pipeline.addLast(tls.newConnectingHandler(pipeline.channel()));
             }
             pipeline.addLast(
                     new IdleStateHandler(IDLE_SECONDS, 0, 0),

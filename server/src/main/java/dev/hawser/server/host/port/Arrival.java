@@ -40,7 +40,7 @@ final class Arrival {
 
     private void requireTls(ServerTls tls, ByteBuf in) {
         if (in.getByte(in.readerIndex()) == TLS_HANDSHAKE) {
-            pipeline.addLast(tls.newAcceptingHandler(channel.alloc()), new FirstBytes(this::chooseProtocol));
+            pipeline.addLast(tls.newAcceptingHandler(channel), new FirstBytes(this::chooseProtocol));
         } else {
             refuse(in, "this server requires TLS: connect with the certificate of its authority");
         }

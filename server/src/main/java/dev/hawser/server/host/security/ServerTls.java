@@ -2,7 +2,6 @@ package dev.hawser.server.host.security;
 
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.config.StartupException;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -15,6 +14,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -33,7 +33,7 @@ public final class ServerTls implements AutoCloseable {
 
     private static final int HANDSHAKE_THREADS = 2;
 
-    /** Keeps signatures off the loops. Each connection has at most one task waiting, which bounds the queue. */
+    /** Keeps signatures off the loops. An open connection has at most one task waiting, which bounds the queue. */
     private final ExecutorService handshakes =
             Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("hawser-tls", true));
 
@@ -66,12 +66,21 @@ public final class ServerTls implements AutoCloseable {
         }
     }
 
-    public SslHandler newAcceptingHandler(ByteBufAllocator allocator) {
-        return accepting.newHandler(allocator, handshakes);
+    public SslHandler newAcceptingHandler(Channel channel) {
+        return accepting.newHandler(channel.alloc(), handshakesOf(channel));
     }
 
-    public SslHandler newConnectingHandler(ByteBufAllocator allocator) {
-        return connecting.newHandler(allocator, handshakes);
+    public SslHandler newConnectingHandler(Channel channel) {
+        return connecting.newHandler(channel.alloc(), handshakesOf(channel));
+    }
+
+    /** Skips the work of a closed channel, or connecting and leaving at once would fill the queue for free. */
+    private Executor handshakesOf(Channel channel) {
+        return task -> handshakes.execute(() -> {
+            if (channel.isOpen()) {
+                task.run();
+            }
+        });
     }
 
     @Override
