@@ -24,6 +24,7 @@ public final class HawserBuilder {
     private @Nullable OutcomeListener outcomeListener;
     private Executor executor = ForkJoinPool.commonPool();
     private boolean learnsGateways = true;
+    private boolean operator;
 
     HawserBuilder(String addresses) {
         this.addresses = Arrays.stream(addresses.split(",", -1))
@@ -58,6 +59,16 @@ public final class HawserBuilder {
      */
     public HawserBuilder onlyGivenAddresses() {
         this.learnsGateways = false;
+        return this;
+    }
+
+    /**
+     * Connects as an operator's tool does, which takes the admin right. A gateway then answers even while it can reach
+     * no group, and lets the client open every share. Applications should not use it: such a client stays with a
+     * gateway that is cut off, and with over 4,096 shares open it cannot reconnect.
+     */
+    public HawserBuilder asOperator() {
+        this.operator = true;
         return this;
     }
 
@@ -101,7 +112,15 @@ public final class HawserBuilder {
     public Hawser connect() {
         return Connector.connect(
                 new ClientSettings(
-                        addresses, deadline, connectTimeout, token, tls, trustedCertificates, executor, learnsGateways),
+                        addresses,
+                        deadline,
+                        connectTimeout,
+                        token,
+                        tls,
+                        trustedCertificates,
+                        executor,
+                        learnsGateways,
+                        operator),
                 outcomeListener);
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param trustedCertificates a PEM file, or null to trust what the JVM trusts
  * @param executor runs the bodies of asynchronous transactions, and completes futures
  * @param learnsGateways whether the gateways that the cluster names may be tried when the given ones fail
+ * @param operator whether sessions are an operator's
  */
 public record ClientSettings(
         List<String> addresses,
@@ -24,7 +25,8 @@ public record ClientSettings(
         boolean tls,
         @Nullable Path trustedCertificates,
         Executor executor,
-        boolean learnsGateways) {
+        boolean learnsGateways,
+        boolean operator) {
 
     /** Far enough off to mean never, and near enough that sums of it cannot overflow. */
     private static final long LONGEST_WAIT_MICROS = Micros.of(Duration.ofDays(3650));

@@ -65,6 +65,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public long startTime() {
+        Directory directory = control.copy().latest();
+        return directory == null ? 0 : directory.origin().startTime();
+    }
+
+    @Override
     public long cluster() {
         Directory directory = control.copy().latest();
         return directory == null ? 0 : directory.cluster();

@@ -138,7 +138,13 @@ public final class Connection {
         int patienceTicks =
                 Math.min(DEAD_LINK_TICKS + failedSessions / addresses().size(), MAX_WELCOME_TICKS);
         ToGateway.Hello hello = listener.hello(cluster, tokens.current());
-        session = new Session(this, loop, dialer, addresses().next(), hello, patienceTicks);
+        session = new Session(
+                this,
+                loop,
+                dialer,
+                addresses().next(),
+                settings.operator() ? hello.asOperator() : hello,
+                patienceTicks);
     }
 
     private void tick() {

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
@@ -52,8 +53,10 @@ public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> 
         } else if (write instanceof Write.Unplace unplace) {
             keyBytes += unplace.element().length();
         }
-        // An append makes a key longer than its prefix, and that key must be deletable.
-        ByteReader.require(keyBytes <= Key.MAX_BYTES || write instanceof Change.Delete, "a key is too long");
+        // An append makes a key longer than its prefix, and that key must be deletable, and restorable from a backup.
+        int allowance = write instanceof Change.Put ? Effects.APPENDED_KEY_BYTES : 0;
+        ByteReader.require(
+                keyBytes <= Key.MAX_BYTES + allowance || write instanceof Change.Delete, "a key is too long");
         ByteReader.require(!write.key().isReserved(), "a reserved key is written");
     }
 }

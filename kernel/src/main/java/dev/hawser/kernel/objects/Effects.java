@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 
 /** Turns the writes that one commit makes to one share into changes, in order. */
 public final class Effects {
+    /** How much longer than its prefix the key of an appended object is. */
+    public static final int APPENDED_KEY_BYTES = Long.BYTES + TxId.SORTABLE_BYTES + Integer.BYTES;
+
     private final Workspace workspace;
     private final long time;
     private final TxId id;

@@ -18,11 +18,22 @@ public sealed interface ToGateway extends Message {
      * @param cluster the cluster that the process has talked to before, or 0
      * @param view the process's view, below which no frame may take it
      * @param shares the shares of which it holds a copy at that view
+     * @param operator asks, with the admin right, for a session that a gateway serves even while it reaches no group,
+     *     and that may open every share
      */
-    record Hello(int version, long cluster, String token, long view, List<Integer> shares) implements ToGateway {
+    record Hello(int version, long cluster, String token, long view, List<Integer> shares, boolean operator)
+            implements ToGateway {
+        public Hello(int version, long cluster, String token, long view, List<Integer> shares) {
+            this(version, cluster, token, view, shares, false);
+        }
+
+        public Hello asOperator() {
+            return new Hello(version, cluster, token, view, shares, true);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(1)
+            out.writeByte(operator ? 12 : 1)
                     .writeVarint(version)
                     .writeLong(cluster)
                     .writeString(token)
@@ -144,6 +155,7 @@ public sealed interface ToGateway extends Message {
             case 9 -> new Probe(in.readVarint());
             case 10 -> new Renew(in.readString());
             case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
+            case 12 -> readHello(in).asOperator();
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -16,6 +16,9 @@ public interface Catalog extends Roster {
     /** Returns the cluster's id, or 0 while this server has no copy of the directory. */
     long cluster();
 
+    /** Returns 0, or if the cluster was restored from a backup, a time above every birth in that. */
+    long startTime();
+
     /** Returns the addresses of the gateways that processes should use. */
     List<String> gateways();
 

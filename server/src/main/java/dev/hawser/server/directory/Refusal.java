@@ -16,6 +16,7 @@ public final class Refusal extends RuntimeException {
     }
 
     /** Refuses, as invalid, unless the rule is kept. */
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not worth a dependency.
     public static void unless(boolean kept, String format, Object... values) {
         if (!kept) {
             throw new Refusal(Problem.Code.INVALID, format.formatted(values));

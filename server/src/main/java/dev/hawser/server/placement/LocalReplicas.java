@@ -51,24 +51,25 @@ public final class LocalReplicas {
         if (directory == null || stopping) {
             return;
         }
-        for (GroupEntry group : directory.layout().groups()) {
-            int number = group.number();
-            boolean holder = group.holders().contains(control.self());
-            LocalReplica replica = running.get(number);
-            if (replica != null) {
-                if (!holder) {
-                    replica.discarding.run(
-                            control.client()::refresh, fresh -> discardIfUnwanted(number, replica, fresh));
-                }
-            } else if (going.contains(number)) {
-                continue;
-            } else if (unstartedOnDisk.remove(number) || holder) {
-                running.put(number, new LocalReplica(control, host, tenants, group, loopFor(group)));
-            } else if (group.leaving().contains(control.self())) {
-                releasing.run(answer -> control.client().submit(new Command.Release(number, control.self()), answer));
-            }
-        }
+        directory.layout().groups().stream()
+                .filter(group -> !going.contains(group.number()))
+                .forEach(this::reconcile);
         planIfLeading();
+    }
+
+    private void reconcile(GroupEntry group) {
+        int number = group.number();
+        boolean holder = group.holders().contains(control.self());
+        LocalReplica replica = running.get(number);
+        if (replica != null) {
+            if (!holder) {
+                replica.discarding.run(control.client()::refresh, fresh -> discardIfUnwanted(number, replica, fresh));
+            }
+        } else if (unstartedOnDisk.remove(number) || holder) {
+            running.put(number, new LocalReplica(control, host, tenants, group, loopFor(group)));
+        } else if (group.leaving().contains(control.self())) {
+            releasing.run(answer -> control.client().submit(new Command.Release(number, control.self()), answer));
+        }
     }
 
     /** Returns the groups that this server could lead. */

@@ -43,6 +43,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public long startTime() {
+        return 0;
+    }
+
+    @Override
     public long cluster() {
         return CLUSTER;
     }

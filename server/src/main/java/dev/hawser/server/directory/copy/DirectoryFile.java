@@ -89,8 +89,8 @@ public final class DirectoryFile {
     /** Covers the format too, so that damage there is not taken for another release's file. */
     private static int checksum(ByteBuffer bytes) {
         var crc = new CRC32C();
-        crc.update(bytes.array(), 4, 4);
-        crc.update(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES);
+        crc.update(bytes.slice(4, 4));
+        crc.update(bytes.slice(HEADER_BYTES, bytes.capacity() - HEADER_BYTES));
         return (int) crc.getValue();
     }
 }

@@ -81,6 +81,8 @@ public final class Resolver {
         }
 
         void fenceGroups(int groupCount) {
+            // A backup holds the effects of commits, but no outcomes.
+            anyExpired = id.birth() < catalog.startTime();
             for (int group = 1; group <= groupCount; group++) {
                 unsettled.add(group);
             }

@@ -106,7 +106,7 @@ final class Connection implements Link.Listener {
                     Code.WRONG_CLUSTER, "this is not the cluster that the client's copies came from; connect afresh");
         }
         Problem closedBecause = services.reception().whyClosed();
-        if (closedBecause != null) {
+        if (closedBecause != null && !(hello.operator() && closedBecause.equals(Reception.CUT_OFF))) {
             return closedBecause;
         }
         if (services.routes().isImpossible(hello.view()) || hello.shares().size() > Requests.MAX_SHARES) {
@@ -125,7 +125,9 @@ final class Connection implements Link.Listener {
     }
 
     private void welcome(Hello hello, Identity identity, List<ShareEntry> shares) {
-        Problem problem = Rights.lacking(identity, Right.READ, Rights.names(shares));
+        Problem problem = hello.operator() && !identity.isAdmin()
+                ? new Problem(Code.FORBIDDEN, "an operator's session takes the admin right on every share")
+                : Rights.lacking(identity, Right.READ, Rights.names(shares));
         if (problem != null) {
             dismiss(problem);
             return;
@@ -134,7 +136,7 @@ final class Connection implements Link.Listener {
         silenceMicros = 0;
         outlet.send(new Welcome(
                 catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), catalog.gateways()));
-        session = new Session(services, outlet, identity, hello.view(), shares, this::dismiss);
+        session = new Session(services, outlet, identity, hello, shares, this::dismiss);
     }
 
     private <T> Answer<T> whileOpen(Consumer<T> nextStep) {

@@ -144,7 +144,8 @@ public final class Lane {
         boolean inTouch = services.routes().hub().isInTouch();
         for (Connection connection : List.copyOf(connections.values())) {
             connection.tick(TICK_MICROS);
-            if (!inTouch && connection.session() != null) {
+            Session session = connection.session();
+            if (!inTouch && session != null && !session.isOperators()) {
                 connection.dismiss(Reception.CUT_OFF);
             }
         }

@@ -35,8 +35,10 @@ final class Requests {
     private final FrameStream frames;
     private final Budget.Account account;
     private final Loop loop;
+    private final int maxOpenShares;
 
-    Requests(Services services, Caller caller, FrameStream frames) {
+    Requests(Services services, Caller caller, FrameStream frames, int maxOpenShares) {
+        this.maxOpenShares = maxOpenShares;
         this.services = services;
         this.caller = caller;
         this.frames = frames;
@@ -96,8 +98,8 @@ final class Requests {
         Problem problem = Rights.lacking(caller.identity(), Right.READ, Rights.names(shares));
         if (problem != null) {
             fail(request, problem);
-        } else if (frames.heldCount() + shares.size() > MAX_SHARES) {
-            fail(request, new Problem(Code.INVALID, "a session may have at most " + MAX_SHARES + " shares open"));
+        } else if (frames.heldCount() + shares.size() > maxOpenShares) {
+            fail(request, new Problem(Code.INVALID, "a session may have at most " + maxOpenShares + " shares open"));
         } else {
             frames.join(request, services.hold(shares, caller.identity()));
         }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -29,6 +30,7 @@ final class Session implements Caller {
     private final Committer committer;
     private final TurnTaker turnTaker;
     private final Requests requests;
+    private final boolean operators;
     private Identity identity;
     private long identifiedAtMicros;
     private boolean renewing;
@@ -39,7 +41,7 @@ final class Session implements Caller {
             Services services,
             Outlet outlet,
             Identity identity,
-            long view,
+            ToGateway.Hello hello,
             List<ShareEntry> shares,
             Consumer<Problem> dismiss) {
         this.services = services;
@@ -48,10 +50,16 @@ final class Session implements Caller {
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
         this.frames = new FrameStream(
-                services.routes(), services.pacer(), outlet, services.counts(), view, services.hold(shares, identity));
+                services.routes(),
+                services.pacer(),
+                outlet,
+                services.counts(),
+                hello.view(),
+                services.hold(shares, identity));
         this.committer = services.commits().newCommitter(this);
         this.turnTaker = services.turns().newTaker(this);
-        this.requests = new Requests(services, this, frames);
+        this.operators = hello.operator();
+        this.requests = new Requests(services, this, frames, operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
     }
 
     /** Takes a message that came in so many bytes. */
@@ -111,6 +119,10 @@ final class Session implements Caller {
                 && services.routes().loop().nowMicros() - identifiedAtMicros >= identity.validForMicros()) {
             dismiss.accept(new Problem(Code.UNAUTHENTICATED, "the token has expired"));
         }
+    }
+
+    boolean isOperators() {
+        return operators;
     }
 
     FrameStream frames() {

@@ -1,0 +1,73 @@
+package dev.hawser.cli;
+
+import dev.hawser.Hawser;
+import dev.hawser.UnavailableException;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** A connection over which an operator's commands go. */
+final class Operator implements AutoCloseable {
+    private static final Duration FIRST_TRY = Duration.ofSeconds(2);
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    private final Hawser hawser;
+
+    Operator(ConnectOptions cluster) {
+        hawser = connect(cluster);
+    }
+
+    /** A gateway that is in touch with the cluster knows best. Only if there is none will any other do. */
+    private static Hawser connect(ConnectOptions cluster) {
+        try {
+            return cluster.builder().connectTimeout(FIRST_TRY).connect();
+        } catch (UnavailableException noneInTouch) {
+            return cluster.builder().asOperator().connect();
+        }
+    }
+
+    ClusterStatus status() {
+        return Json.read(statusJson(), ClusterStatus.class);
+    }
+
+    String statusJson() {
+        return hawser.admin("status", "{}");
+    }
+
+    /** Gives an order, and returns the cluster's answer. */
+    String order(String command, Order order) {
+        return Json.read(hawser.admin(command, Json.write(order)), Order.Done.class)
+                .message();
+    }
+
+    /** Waits until the status is as wanted, and tells of each change in the progress meanwhile. */
+    ClusterStatus await(Predicate<ClusterStatus> wanted, Duration patience, Consumer<String> progress) {
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        String told = "";
+        while (true) {
+            ClusterStatus status = status();
+            if (wanted.test(status)) {
+                return status;
+            }
+            String doing = StatusText.progress(status);
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IllegalStateException("Gave up waiting after " + patience.toSeconds()
+                        + " s, though the cluster carries on: " + doing);
+            }
+            if (!doing.equals(told)) {
+                progress.accept(doing);
+                told = doing;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        hawser.close();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.hawser.cli;
+
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        header = "Show what the cluster is doing, and what needs attention.",
+        description = "It asks every server, and works even when no group has a majority.",
+        exitCodeListHeading = "%nExit status:%n",
+        exitCodeList = {
+            "0:no problems",
+            "1:the cluster could not be asked, or --wait ran out",
+            "3:something needs attention"
+        })
+final class StatusCommand extends PrintingCommand {
+    private static final int NEEDS_ATTENTION = 3;
+
+    @Mixin
+    private final ConnectOptions cluster = new ConnectOptions();
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description =
+                    "First wait, for at most so long, until all servers are ready and all replicas and leaders are in their places.")
+    private int waitSeconds;
+
+    @Override
+    public Integer call() {
+        try (var operator = new Operator(cluster)) {
+            if (waitSeconds > 0) {
+                operator.await(
+                        status -> status.settled()
+                                && status.servers().stream().allMatch(ClusterStatus.ServerStatus::ready),
+                        Duration.ofSeconds(waitSeconds),
+                        doing -> err().println("Waiting: " + doing));
+            }
+            String raw = operator.statusJson();
+            ClusterStatus status = Json.read(raw, ClusterStatus.class);
+            out().print(json ? raw + "\n" : StatusText.of(status));
+            out().flush();
+            return status.problems().isEmpty() ? 0 : NEEDS_ATTENTION;
+        }
+    }
+}

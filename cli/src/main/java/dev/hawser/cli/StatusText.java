@@ -1,0 +1,145 @@
+package dev.hawser.cli;
+
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.ClusterStatus.GroupStatus;
+import dev.hawser.server.admin.ClusterStatus.ReplicaState;
+import dev.hawser.server.admin.ClusterStatus.ServerStatus;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.gateway.GatewayReport;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Words a cluster's status for people. */
+final class StatusText {
+    private StatusText() {}
+
+    static String of(ClusterStatus status) {
+        var text = new StringBuilder("Cluster %s: %d servers, %d groups of %d replicas, %,d shares. %s%n"
+                .formatted(
+                        status.cluster(),
+                        status.servers().size(),
+                        status.groups().size() - 1,
+                        status.replicas(),
+                        status.shares(),
+                        !status.problems().isEmpty()
+                                ? "It needs attention:"
+                                : status.settled() ? "All is well." : "It is working; " + progress(status)));
+        status.problems().forEach(problem -> text.append("  - ").append(problem).append(".\n"));
+        return text.toString() + servers(status) + groups(status) + inDoubt(status) + hottest(status) + slowest(status);
+    }
+
+    /** Says what the cluster is busy with, or waiting for. */
+    static String progress(ClusterStatus status) {
+        List<Integer> moving = status.groups().stream()
+                .filter(GroupStatus::moving)
+                .map(GroupStatus::group)
+                .toList();
+        String doing = moving.isEmpty()
+                ? "replicas and leaders are finding their places."
+                : "replicas of groups " + moving + " are moving.";
+        return status.problems().isEmpty() || !moving.isEmpty()
+                ? doing
+                : status.problems().get(0) + ".";
+    }
+
+    private static Table servers(ClusterStatus status) {
+        var table = new Table(
+                "SERVER", "ADDRESS", "ROLES", "ZONE", "STATE", "REPLICAS", "LEADS", "SESSIONS", "CPU", "LIVE HEAP");
+        for (ServerStatus server : status.servers()) {
+            String health = !server.up() ? "DOWN" : server.ready() ? "ready" : "not ready";
+            GatewayReport gateway = server.gateway();
+            table.add(
+                    server.id(),
+                    server.address(),
+                    String.join(",", server.roles()),
+                    server.zone().isEmpty() ? "-" : server.zone(),
+                    server.standing() == ServerEntry.Standing.ACTIVE ? health : health + ", " + word(server.standing()),
+                    server.replicas(),
+                    server.leads(),
+                    gateway == null ? "-" : gateway.sessions(),
+                    server.up() ? seconds(server.cpuMicros()) : "-",
+                    server.up() ? (server.liveHeapBytes() >> 20) + " MB" : "-");
+        }
+        return table;
+    }
+
+    private static Table groups(ClusterStatus status) {
+        var table = new Table("GROUP", "LEADER", "SHARES", "OBJECTS", "COMMITS", "DENIALS", "OTHER REPLICAS (LAG)", "");
+        for (GroupStatus group : status.groups()) {
+            boolean counted = group.group() != Directory.GROUP && group.leader() != 0;
+            String others = group.replicas().stream()
+                    .filter(replica -> replica.server() != group.leader())
+                    .map(StatusText::describe)
+                    .collect(Collectors.joining(", "));
+            table.add(
+                    group.group() == Directory.GROUP ? "0 (directory)" : group.group(),
+                    group.leader() == 0 ? "NONE" : group.leader(),
+                    group.group() == Directory.GROUP ? "-" : group.shares(),
+                    counted ? group.objects() : "-",
+                    counted ? group.commits() : "-",
+                    counted ? group.denials() : "-",
+                    others.isEmpty() ? "-" : others,
+                    remark(group));
+        }
+        return table;
+    }
+
+    private static String describe(ReplicaState replica) {
+        return switch (replica.role()) {
+            case FOLLOWER -> replica.server() + " (" + replica.lag() + ")";
+            case DOWN, STOPPED -> replica.server() + " " + replica.role();
+            default -> replica.server() + " " + word(replica.role()) + " (" + replica.lag() + ")";
+        };
+    }
+
+    private static String remark(GroupStatus group) {
+        List<String> named = group.unavailableShares();
+        if (!named.isEmpty()) {
+            return "unavailable: " + String.join(", ", named) + (group.shares() > named.size() ? ", ..." : "");
+        }
+        return group.moving() ? "moving to " + group.wanted() : "";
+    }
+
+    private static Table inDoubt(ClusterStatus status) {
+        var table = new Table("COMMIT IN DOUBT", "HELD BY GROUP", "AMONG GROUPS", "FOR");
+        status.inDoubt()
+                .forEach(commit ->
+                        table.add(commit.id(), commit.heldBy(), commit.groups(), seconds(commit.ageMicros())));
+        return table;
+    }
+
+    private static Table hottest(ClusterStatus status) {
+        var table = new Table("HOTTEST OBJECT", "SHARE", "RECENT LOSSES", "A LOSER'S LABEL");
+        status.hottest()
+                .forEach(hot -> table.add(CollectionKey.describe(hot.key()), hot.share(), hot.losses(), hot.label()));
+        return table;
+    }
+
+    private static Table slowest(ClusterStatus status) {
+        var table = new Table("SLOWEST SUBSCRIBER", "GATEWAY", "SESSION", "SHARES", "BEHIND BY", "");
+        for (ClusterStatus.SlowSubscriber slow : status.slowest()) {
+            GatewayReport.Subscriber subscriber = slow.subscriber();
+            if (subscriber.shares() > 0) {
+                table.add(
+                        subscriber.identity(),
+                        slow.gateway(),
+                        subscriber.session(),
+                        subscriber.shares(),
+                        subscriber.lagMicros() / 1_000 + " ms",
+                        subscriber.congested() ? "congested" : "");
+            }
+        }
+        return table;
+    }
+
+    private static String seconds(long micros) {
+        return String.format(Locale.ROOT, "%.1f s", micros / 1e6);
+    }
+
+    private static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,147 @@
+package dev.hawser.cli;
+
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Hawser;
+import dev.hawser.OutcomeUnknownException;
+import dev.hawser.Resolution;
+import dev.hawser.Share;
+import dev.hawser.SharedQueue;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.cli.backup.Restorer;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    private static final ClusterPlan SMALL = ClusterPlan.servers(1).groups(2);
+
+    private final Path file;
+
+    BackupTest(@TempDir Path folder) {
+        file = folder.resolve("port.backup");
+    }
+
+    @Test
+    void aBackupUnderLoadIsOneCutWithEveryEarlierCommit() {
+        Set<Long> confirmedBefore;
+        try (var cluster = TestCluster.start(3);
+                var tellers = new Tellers(cluster.connect(), 6)) {
+            confirmedBefore = tellers.confirmed();
+            var backup = CompletableFuture.supplyAsync(
+                    () -> hawser("backup", "-c", cluster.addresses(), file), task -> new Thread(task).start());
+            for (int opened = 0; opened < 20 && !backup.isDone(); opened++) {
+                tellers.openBranch();
+            }
+            backup.join().succeeded();
+            tellers.finishWithoutFailures();
+        }
+
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            Hawser early = restored.builder().deadline(Duration.ofSeconds(1)).connect();
+            assertThatThrownBy(() -> early.create("branch/0")).hasMessageContaining("hawser restore");
+            early.close();
+
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            assertThat(Tellers.audit(restored.connect())).containsAll(confirmedBefore);
+            assertThat(hawser("restore", "-c", restored.addresses(), file).failed())
+                    .contains("already has shares");
+        }
+    }
+
+    @Test
+    void queuesKeepTheirOrderAndOldIdsAreNeverCalledAborted() throws OutcomeUnknownException {
+        TransactionId committed;
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            // An empty restore makes this cluster seem much older than the new one will be.
+            hawser.admin("begin-restore", Json.write(Order.forBackup(1, Micros.of(Duration.ofDays(900)))));
+            hawser.admin("finish-restore", Json.write(Order.forBackup(1, 0)));
+            SharedQueue<String> log =
+                    hawser.create(List.of("office", "empty")).get(0).queue("log", String.class);
+            hawser.run(tx -> log.append(tx, "first"));
+            committed = hawser.newTransactionId();
+            hawser.run(TransactionOptions.DEFAULT.withId(committed), tx -> log.append(tx, "second"));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+
+        try (var restored = TestCluster.start(SMALL)) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser hawser = restored.connect();
+            SharedQueue<String> log = hawser.open("office").queue("log", String.class);
+            hawser.run(tx -> log.append(tx, "third"));
+
+            assertThat(hawser.list("")).containsExactly("empty", "office");
+            List<String> taken = hawser.transact(tx -> List.of(log.take(tx), log.take(tx), log.take(tx)));
+            assertThat(taken).containsExactly("first", "second", "third");
+            assertThat(hawser.resolve(committed)).isInstanceOf(Resolution.Expired.class);
+            assertThat(hawser.resolve(hawser.newTransactionId())).isInstanceOf(Resolution.Aborted.class);
+        }
+    }
+
+    @Test
+    void moreSharesThanASessionMayOpenAreBackedUp() throws OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            for (String wing : List.of("east/", "west/")) {
+                Hawser hawser = cluster.connect();
+                List<Share> shares = hawser.create(IntStream.range(0, 2_100)
+                        .mapToObj(number -> wing + number)
+                        .toList());
+                hawser.run(tx -> shares.forEach(share -> share.counter("visits").add(tx, 7)));
+            }
+
+            assertThat(hawser("backup", "-c", cluster.addresses(), file).succeeded())
+                    .contains("4,200 objects in 4,200 shares");
+        }
+        try (var restored = TestCluster.start(SMALL)) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser hawser = restored.connect();
+            assertThat(hawser.open("west/999").counter("visits").get(hawser.snapshot()))
+                    .isEqualTo(7);
+        }
+    }
+
+    @Test
+    void aDamagedBackupIsRefusedBeforeAnythingIsRestored() throws IOException, OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            List<Share> shares = hawser.create(List.of("a", "b"));
+            hawser.run(tx -> shares.forEach(share -> share.counter("visits").add(tx, 1)));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+            assertThat(hawser("backup", "-c", cluster.addresses(), file).failed())
+                    .contains("never overwrites");
+        }
+        assertThat(hawser("restore", "--check", file).succeeded()).contains("is whole");
+        byte[] whole = Files.readAllBytes(file);
+
+        for (int at = 0; at < whole.length; at++) {
+            byte[] changed = whole.clone();
+            changed[at] ^= 0x10;
+            for (byte[] damaged :
+                    List.of(changed, Arrays.copyOf(whole, at), Arrays.copyOf(whole, whole.length + 1 + at))) {
+                Files.write(file, damaged);
+                assertThatThrownBy(() -> Restorer.restore(file, () -> {
+                            throw new AssertionError("it connected");
+                        }))
+                        .isInstanceOf(IOException.class);
+            }
+        }
+    }
+}

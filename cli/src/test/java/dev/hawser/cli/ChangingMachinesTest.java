@@ -1,0 +1,86 @@
+package dev.hawser.cli;
+
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.ClusterStatus.GroupStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.testkit.TestCluster;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ChangingMachinesTest {
+    private final ClusterPlan plan = ClusterPlan.servers(3).groups(3);
+
+    @Test
+    void aRollingRestartFailsNoTransaction() {
+        try (var cluster = TestCluster.start(plan);
+                var tellers = new Tellers(cluster.connect(), 6)) {
+            for (int server = 1; server <= 3; server++) {
+                cluster.stopServer(server);
+                tellers.awaitProgress();
+                cluster.startServer(server);
+                cluster.awaitReady();
+            }
+
+            tellers.finishWithoutFailures();
+        }
+    }
+
+    @Test
+    void serversAreReplacedAndGroupsAddedUnderLoad() {
+        try (var cluster = TestCluster.start(plan);
+                var tellers = new Tellers(cluster.connect(), 6)) {
+            assertThat(hawser("remove", "-c", cluster.addresses(), 2).failed()).contains("start another server first");
+            cluster.crashServer(3);
+            cluster.startServer(cluster.folder().addServer(plan));
+            cluster.startServer(cluster.folder().addServer(plan));
+            cluster.awaitReady();
+
+            assertThat(hawser("remove", "-c", cluster.addresses(), 3).succeeded())
+                    .contains("has been removed");
+            assertThat(hawser("drain", "-c", cluster.addresses(), 1).succeeded())
+                    .contains("holds nothing");
+            hawser("remove", "-c", cluster.addresses(), 1).succeeded();
+            cluster.stopServer(1);
+            hawser("grow", "-c", cluster.addresses(), "--groups", 4).succeeded();
+            tellers.openBranch();
+
+            tellers.finishWithoutFailures();
+            ClusterStatus status = Json.read(
+                    hawser("status", "-c", cluster.addresses(), "--json").succeeded(), ClusterStatus.class);
+            assertThat(status.groups()).extracting(GroupStatus::wanted).containsOnly(List.of(2, 4, 5));
+            assertThat(status.groups().get(4).commits()).isPositive();
+        }
+    }
+
+    @Test
+    void statusNamesWhatIsMissingAndForceRejoinGoesOnWithoutIt() {
+        try (var cluster = TestCluster.start(plan)) {
+            Set<Long> confirmed;
+            try (var tellers = new Tellers(cluster.connect(), 3)) {
+                tellers.finishWithoutFailures();
+                confirmed = tellers.confirmed();
+            }
+            assertThat(hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded())
+                    .contains("All is well");
+            List.of(1, 2, 3).forEach(cluster::crashServer);
+            List.of(1, 2).forEach(cluster::startServer);
+
+            Ran status = hawser("status", "-c", cluster.addresses());
+            assertThat(status.exitStatus()).isEqualTo(3);
+            assertThat(status.output())
+                    .contains("group 1 has no majority", "start servers [3]", "unavailable: branch/0");
+            assertThat(hawser("force-rejoin", "-c", cluster.addresses()).failed())
+                    .contains("--accept-data-loss");
+
+            hawser("force-rejoin", "-c", cluster.addresses(), "--accept-data-loss")
+                    .succeeded();
+
+            assertThat(Tellers.audit(cluster.connect())).isEqualTo(confirmed);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.hawser.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Arrays;
+
+/** A run of the hawser command in this process, with all that it printed. */
+record Ran(int exitStatus, String output) {
+    static Ran hawser(Object... arguments) {
+        var output = new StringWriter();
+        var writer = new PrintWriter(output, true);
+        int exitStatus = HawserCommand.commandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+        return new Ran(exitStatus, output.toString());
+    }
+
+    /** Returns the output, of a run that must have succeeded. */
+    String succeeded() {
+        assertThat(exitStatus).as(output).isZero();
+        return output;
+    }
+
+    String failed() {
+        assertThat(exitStatus).as(output).isNotZero();
+        return output;
+    }
+}
