@@ -7,6 +7,7 @@ import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.simulation.SimulateCommand;
+import dev.hawser.torture.TortureCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             DemoCommand.class,
             SimulateCommand.class,
+            TortureCommand.class,
         })
 public final class HawserCommand {
     private HawserCommand() {}

@@ -1,0 +1,71 @@
+package dev.hawser.torture;
+
+import dev.hawser.launch.Folders;
+import dev.hawser.torture.audit.Diary;
+import dev.hawser.torture.audit.Load;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code torture} command. */
+@Command(
+        name = "torture",
+        description = {
+            "Kills, freezes, cuts off and wipes real servers and clients under load, and checks what the clients saw.",
+            "After each round of faults, every unknown must resolve and every client commit again. Exits with 1 on a"
+                    + " violation, and then keeps the history and the servers' logs."
+        },
+        subcommands = {LoadCommand.class, CheckCommand.class})
+@SuppressWarnings("NullAway.Init")
+public final class TortureCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private LoadOptions options;
+
+    @Mixin
+    private Judge judge;
+
+    @Option(names = "--replicas", paramLabel = "3|5", description = "How many replicas each group has.")
+    private int replicas = 3;
+
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description = "How many servers there are. Without it: as many as replicas.")
+    private @Nullable Integer servers;
+
+    @Option(
+            names = "--keep",
+            paramLabel = "FOLDER",
+            description = "Work in this folder, and keep it even if all is well.")
+    private @Nullable Path keep;
+
+    @Override
+    public Integer call() throws IOException {
+        int serverCount = servers == null ? replicas : servers;
+        if ((replicas != 3 && replicas != 5) || serverCount < replicas) {
+            throw new IllegalArgumentException("--replicas must be 3 or 5, and --servers at least as many");
+        }
+        PrintWriter out = spec.commandLine().getOut();
+        Path folder = keep == null ? Folders.createTemporary() : keep;
+        Load load = options.prepare(folder.resolve("history"));
+        var diary = new Diary(load.history(), out);
+        diary.note("seed %d: %d servers, %d replicas and %d clients in %s"
+                .formatted(load.seed(), serverCount, replicas, load.clients(), folder));
+        new LocalRun(folder.resolve("cluster"), serverCount, replicas, options.duration, load, diary).perform();
+        boolean clean = judge.acquits(load.history(), out);
+        if (clean && keep == null) {
+            Folders.delete(folder);
+        }
+        return clean ? 0 : 1;
+    }
+}

@@ -1,0 +1,121 @@
+package dev.hawser.torture.audit;
+
+import dev.hawser.TransactionId;
+import dev.hawser.launch.ChildJvm;
+import dev.hawser.launch.Signals;
+import dev.hawser.torture.workload.Assignment;
+import dev.hawser.torture.workload.ClientMain;
+import dev.hawser.torture.workload.Notice;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A running client, and the transactions that it has in flight. When it dies, they pass to the resolver. */
+public final class ClientProcess {
+    private final String name;
+    private final Resolver resolver;
+    private final Tally tally;
+    private final Diary diary;
+    private final Process process;
+    private final Set<TransactionId> inFlight = new HashSet<>();
+    private final AtomicLong commits = new AtomicLong();
+    private final CompletableFuture<@Nullable Void> gone = new CompletableFuture<>();
+    private volatile boolean meantToEnd;
+
+    ClientProcess(Assignment assignment, Resolver resolver, Tally tally, Diary diary) {
+        this.name = assignment.processName();
+        this.resolver = resolver;
+        this.tally = tally;
+        this.diary = diary;
+        process = ChildJvm.of(ClientMain.class)
+                .arguments(assignment.toArguments())
+                .jvmOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4")
+                .errorsTo(assignment.history().resolve(name + ".log"))
+                .start();
+        new Thread(this::listen, name).start();
+    }
+
+    public void kill() {
+        meantToEnd = true;
+        // The process's own method would close the pipe, and lose the last ids in it.
+        process.toHandle().destroyForcibly();
+        gone.join();
+    }
+
+    public void freeze() {
+        if (process.isAlive()) {
+            Signals.freeze(process.pid());
+        }
+    }
+
+    public void thaw() {
+        if (process.isAlive()) {
+            Signals.thaw(process.pid());
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    long commits() {
+        return commits.get();
+    }
+
+    void askToFinish() {
+        meantToEnd = true;
+        try {
+            process.getOutputStream().close();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    boolean isGone() {
+        return gone.isDone();
+    }
+
+    private void listen() {
+        try (BufferedReader lines = process.inputReader()) {
+            lines.lines().map(Notice::parse).forEach(this::hear);
+            if (!meantToEnd) {
+                diary.violation(name + " has died by itself");
+            }
+        } catch (IOException | RuntimeException failure) {
+            diary.violation("cannot follow " + name + ": " + failure);
+        }
+        for (TransactionId orphan : inFlight) {
+            tally.count(Notice.Kind.UNKNOWN);
+            resolver.adopt(orphan);
+        }
+        gone.complete(null);
+    }
+
+    private void hear(Notice notice) {
+        if (notice.kind() == Notice.Kind.FAILED) {
+            diary.violation(name + " failed: " + notice.text());
+            return;
+        }
+        tally.count(notice.kind());
+        TransactionId id = TransactionId.parse(notice.text());
+        if (notice.kind() == Notice.Kind.BEGAN) {
+            inFlight.add(id);
+        } else {
+            inFlight.remove(id);
+        }
+        if (notice.kind() == Notice.Kind.COMMITTED) {
+            commits.incrementAndGet();
+        }
+        if (notice.kind() == Notice.Kind.UNKNOWN) {
+            resolver.adopt(id);
+        } else {
+            resolver.perhapsMeddle(id);
+        }
+    }
+}

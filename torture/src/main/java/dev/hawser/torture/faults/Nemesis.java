@@ -1,0 +1,113 @@
+package dev.hawser.torture.faults;
+
+import dev.hawser.launch.LocalCluster;
+import dev.hawser.torture.audit.ClientProcess;
+import dev.hawser.torture.audit.Clients;
+import dev.hawser.torture.audit.Diary;
+import dev.hawser.torture.audit.Waits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Draws rounds of overlapping faults. The seed fixes which are made and for how long, but not what they interrupt. */
+public final class Nemesis {
+    private static final int MAX_FAULTS_PER_ROUND = 4;
+    private static final int MAX_START_MILLIS = 3_000;
+    private static final int MAX_BLIP_MILLIS = 1_000;
+    private static final int MAX_FAULT_MILLIS = 7_000;
+
+    private final RandomGenerator random;
+    private final Clients clients;
+    private final Diary diary;
+    private final ServerFaults servers;
+    private final List<Supplier<Fault>> repertoire;
+    private final List<Supplier<Fault>> deck = new ArrayList<>();
+    private final PriorityQueue<Step> steps = new PriorityQueue<>(Comparator.comparingInt(Step::atMillis));
+
+    private record Step(int atMillis, Runnable action) {}
+
+    public Nemesis(LocalCluster cluster, int replicas, Network network, Clients clients, long seed, Diary diary) {
+        this.random = new SplittableRandom(seed);
+        this.clients = clients;
+        this.diary = diary;
+        servers = new ServerFaults(cluster, replicas, random, diary);
+        var links = new NetworkFaults(network, cluster.servers().size(), clients.seats(), random);
+        repertoire = List.of(
+                servers::kill,
+                servers::kill,
+                servers::stop,
+                servers::killAll,
+                servers::freeze,
+                servers::freeze,
+                servers::wipe,
+                servers::rollBack,
+                links::isolateServer,
+                links::splitServers,
+                links::separatePair,
+                links::muteOrDeafenServer,
+                links::isolateClient,
+                links::isolateGateway,
+                links::resetConnections,
+                this::killClient,
+                this::freezeClient);
+    }
+
+    /** Makes a few faults, and returns when all have ended. Every replica must have caught up before it is called. */
+    public void round() {
+        servers.reportDeaths();
+        servers.whole();
+        for (int faults = 1 + random.nextInt(MAX_FAULTS_PER_ROUND); faults > 0; faults--) {
+            plan(draw());
+        }
+        long startNanos = System.nanoTime();
+        for (Step step = steps.poll(); step != null; step = steps.poll()) {
+            Waits.sleep(Duration.ofMillis(step.atMillis()).minus(Waits.since(startNanos)));
+            servers.reportDeaths();
+            step.action().run();
+        }
+    }
+
+    /** Reports the servers that have ended by themselves. */
+    public void reportDeaths() {
+        servers.reportDeaths();
+    }
+
+    private void plan(Supplier<Fault> kind) {
+        int startMillis = random.nextInt(MAX_START_MILLIS);
+        int endMillis = startMillis + random.nextInt(random.nextInt(4) == 0 ? MAX_BLIP_MILLIS : MAX_FAULT_MILLIS);
+        steps.add(new Step(startMillis, () -> {
+            Fault fault = kind.get();
+            diary.note("  begin: " + fault.what());
+            steps.add(new Step(endMillis, () -> {
+                fault.end().run();
+                diary.note("  end:   " + fault.what());
+            }));
+        }));
+    }
+
+    /** Draws as from a deck of cards, so that even a short run meets every kind. */
+    private Supplier<Fault> draw() {
+        if (deck.isEmpty()) {
+            deck.addAll(repertoire);
+        }
+        return deck.remove(random.nextInt(deck.size()));
+    }
+
+    private Fault killClient() {
+        int seat = random.nextInt(clients.seats());
+        ClientProcess client = clients.at(seat);
+        client.kill();
+        return new Fault("kill " + client, () -> clients.refill(seat));
+    }
+
+    private Fault freezeClient() {
+        ClientProcess client = clients.at(random.nextInt(clients.seats()));
+        client.freeze();
+        return new Fault("freeze " + client, client::thaw);
+    }
+}

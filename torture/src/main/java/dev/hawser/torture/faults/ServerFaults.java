@@ -1,0 +1,112 @@
+package dev.hawser.torture.faults;
+
+import dev.hawser.launch.LocalCluster;
+import dev.hawser.launch.ServerProcess;
+import dev.hawser.torture.audit.Diary;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Kills, stops and freezes servers, and takes their disks away. */
+final class ServerFaults {
+    private final LocalCluster cluster;
+    private final int replicas;
+    private final RandomGenerator random;
+    private final Diary diary;
+    private final Set<Integer> down = new TreeSet<>();
+    private final Set<Integer> withLostDisk = new TreeSet<>();
+    private final Set<Integer> withOldCopy = new TreeSet<>();
+
+    ServerFaults(LocalCluster cluster, int replicas, RandomGenerator random, Diary diary) {
+        this.cluster = cluster;
+        this.replicas = replicas;
+        this.random = random;
+        this.diary = diary;
+    }
+
+    Fault kill() {
+        return takeDown("kill", List.of(any()), ServerProcess::kill);
+    }
+
+    Fault stop() {
+        return takeDown("stop", List.of(any()), ServerProcess::stop);
+    }
+
+    Fault killAll() {
+        // The signals go out together, so that no server outlives another for long enough to notice.
+        List<ServerProcess> running =
+                cluster.servers().stream().filter(ServerProcess::isAlive).toList();
+        running.forEach(server -> ProcessHandle.of(server.pid()).ifPresent(ProcessHandle::destroyForcibly));
+        return takeDown("kill at once", cluster.servers(), ServerProcess::kill);
+    }
+
+    Fault freeze() {
+        ServerProcess server = any();
+        if (server.isAlive()) {
+            server.freeze();
+        }
+        return new Fault("freeze server " + server.id(), server::thaw);
+    }
+
+    Fault wipe() {
+        return takeDown("wipe the disk of", List.of(nextToLoseDisk()), ServerProcess::wipe);
+    }
+
+    Fault rollBack() {
+        ServerProcess server = nextToLoseDisk();
+        return withOldCopy.contains(server.id())
+                ? takeDown("roll back the disk of", List.of(server), same -> same.restoreDataFrom(oldCopy(same)))
+                : takeDown("wipe the disk of", List.of(server), ServerProcess::wipe);
+    }
+
+    /** Notes that every replica has caught up, and copies the disks that have no old copy, and one other. */
+    void whole() {
+        withLostDisk.clear();
+        withOldCopy.remove(any().id());
+        for (ServerProcess server : cluster.servers()) {
+            if (server.isStore() && withOldCopy.add(server.id())) {
+                server.copyDataTo(oldCopy(server));
+            }
+        }
+    }
+
+    /** No fault excuses a server that ends by itself. */
+    void reportDeaths() {
+        for (ServerProcess server : cluster.servers()) {
+            if (!server.isAlive() && down.add(server.id())) {
+                diary.violation(server + " has died by itself. Its log ends:\n" + server.logTail());
+            }
+        }
+    }
+
+    private Fault takeDown(String verb, List<ServerProcess> servers, Consumer<ServerProcess> how) {
+        List<Integer> ids = servers.stream().map(ServerProcess::id).toList();
+        down.addAll(ids);
+        servers.forEach(how);
+        return new Fault(verb + (ids.size() == 1 ? " server " + ids.get(0) : " servers " + ids), () -> {
+            servers.forEach(ServerProcess::start);
+            down.removeAll(ids);
+        });
+    }
+
+    /** Only a minority of disks may be lost before they have caught up, or nothing is promised. */
+    private ServerProcess nextToLoseDisk() {
+        ServerProcess server = any();
+        if (withLostDisk.size() >= replicas / 2) {
+            server = cluster.server(withLostDisk.iterator().next());
+        }
+        withLostDisk.add(server.id());
+        return server;
+    }
+
+    private ServerProcess any() {
+        return cluster.server(1 + random.nextInt(cluster.servers().size()));
+    }
+
+    private Path oldCopy(ServerProcess server) {
+        return cluster.folder().serverFolder(server.id()).resolve("old-data");
+    }
+}
