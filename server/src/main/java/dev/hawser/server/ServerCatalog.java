@@ -8,7 +8,6 @@ import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
-import dev.hawser.server.directory.DirectoryState;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Origin;
 import dev.hawser.server.directory.ServerEntry;
@@ -115,11 +114,11 @@ final class ServerCatalog implements Catalog {
     }
 
     /**
-     * A birth from the far future would shut all honest ids out of every later group. An honest one can seem to be from
+     * A birth from the future would shut honest ids out of every later group. An honest one can seem to be from
      * there too, while this server has just restarted and has not yet heard the time, so it is given a while.
      */
     private void fenceOnceBorn(TxId id, long deadlineMicros, Answer<Integer> answer) {
-        if (id.birth() <= clock.now() + DirectoryState.BIRTH_SLACK_MICROS) {
+        if (id.birth() <= clock.now()) {
             control.client()
                     .fence(
                             id.birth(),

@@ -2,7 +2,6 @@ package dev.hawser.server.directory;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.runtime.Micros;
 
 /**
  * What group 0's log builds.
@@ -11,12 +10,10 @@ import dev.hawser.kernel.runtime.Micros;
  *     to new groups, so it is kept out of the versions that every server copies and saves.
  */
 public record DirectoryState(Directory directory, long fencedThrough) {
-    /** How far an id's birth may lie ahead of a server's clock, and still be fenced. */
-    public static final long BIRTH_SLACK_MICROS = Micros.ofSeconds(1);
 
     /** Returns a time that some server's clock has reached, and that no clock should be below after a restart. */
     public long timeReached() {
-        return Math.max(directory.origin().startTime(), fencedThrough - BIRTH_SLACK_MICROS);
+        return Math.max(directory.origin().startTime(), fencedThrough);
     }
 
     Layout layout() {
