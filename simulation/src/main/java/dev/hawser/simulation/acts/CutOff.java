@@ -30,8 +30,9 @@ public final class CutOff {
 
     public void play() {
         SimulatedClient client = cluster.connect(stage.shares());
-        boolean behindGateway =
-                cluster.shape().gatewaysApart() > 0 && stage.dice().chance(0.5);
+        boolean gatewaysAreSpare =
+                cluster.shape().minority() > 0 || cluster.stores().stream().noneMatch(cluster.gateways()::contains);
+        boolean behindGateway = gatewaysAreSpare && stage.dice().chance(0.5);
         String host = behindGateway ? cluster.links().peerOf(client.name()).orElseThrow() : client.name();
         Runnable mend = cut(host, other -> other.startsWith("server"));
         stage.timeline().runFor(NOTICE_MICROS);

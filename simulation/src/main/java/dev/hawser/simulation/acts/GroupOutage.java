@@ -55,6 +55,10 @@ public final class GroupOutage {
                 () -> onlooker.hawser().snapshot().age().toMillis() < 1_000,
                 limitMicros,
                 () -> onlooker + " is current");
+        if (cluster.shape().forgetsUnheardCommits()) {
+            // The others must still know their votes when the group comes back to ask.
+            stage.timeline().runFor(cluster.shape().store().longRetentionMicros() + SLACK_MICROS);
+        }
         bringBack.run();
         new Recovery(stage).play(List.of(victim, bystander, onlooker));
     }

@@ -10,6 +10,8 @@ import dev.hawser.simulation.world.Dice;
  * The layout and settings of a cluster.
  *
  * @param gatewaysApart how many servers are only gateways; with none, every store is a gateway too
+ * @param clockTickMicros the resolution of the servers' clocks. Fine clocks that pull each other forward order most
+ *     commits rightly by luck, which hides the mistakes that coarse ones show.
  * @param congestedBytes how much may wait on a link before it is congested
  * @param diskLagMicros the longest that a piece of disk work takes
  */
@@ -21,6 +23,7 @@ public record Shape(
         int loops,
         int latencyMicros,
         int diskLagMicros,
+        int clockTickMicros,
         int congestedBytes,
         StoreSettings store,
         GatewaySettings gateway,
@@ -36,6 +39,7 @@ public record Shape(
                 2,
                 500,
                 1_000,
+                1,
                 1 << 20,
                 StoreSettings.DEFAULT,
                 GatewaySettings.DEFAULT,
@@ -53,6 +57,7 @@ public record Shape(
                 dice.between(1, 2),
                 (int) dice.scaled(200, 4_000),
                 (int) dice.scaled(200, 4_000),
+                dice.oneOf(1, 1, 4_000, 16_000),
                 (int) dice.scaled(200, 200_000),
                 drawStore(dice),
                 drawGateway(dice),
@@ -82,7 +87,7 @@ public record Shape(
         long shortMicros = forgetful ? millisBetween(dice, 1_500, 4_000) : usual.shortRetentionMicros();
         return new StoreSettings(
                 shortMicros,
-                forgetful && dice.chance(0.3) ? 2 * shortMicros : usual.longRetentionMicros(),
+                forgetful && dice.chance(0.4) ? 2 * shortMicros : usual.longRetentionMicros(),
                 millisBetween(dice, 300, 20_000),
                 millisBetween(dice, 10, 2_000),
                 (int) dice.scaled(500, 200_000),

@@ -36,6 +36,7 @@ public final class SimulatedCluster {
     private final List<SimulatedServer> servers = new ArrayList<>();
     private int serverCount;
     private int clientCount;
+    private int addedGroups;
     private long clockJumpsMicros;
 
     /** Founds a cluster, and starts its servers. */
@@ -103,6 +104,12 @@ public final class SimulatedCluster {
         return server;
     }
 
+    /** Notes that groups are to be added, and returns how many there will be. */
+    public int planGroups(int added) {
+        addedGroups += added;
+        return shape.groups() + addedGroups;
+    }
+
     /** Switches a host off for good. */
     public void retire(SimulatedServer server) {
         server.cutPower();
@@ -140,7 +147,9 @@ public final class SimulatedCluster {
 
     /** Returns a bound on cluster time, which only the servers' clocks may move. Commits add a microsecond each. */
     public long highestClockMicros() {
-        return (long) (timeline.nowMicros() * FASTEST_CLOCK) + clockJumpsMicros + Micros.ofMillis(100);
+        // Coarse clocks that tick out of step pull each other forward, each by its whole tick.
+        double rate = shape.clockTickMicros() > 1 ? FASTEST_CLOCK * serverCount : FASTEST_CLOCK;
+        return (long) (timeline.nowMicros() * rate) + clockJumpsMicros + Micros.ofMillis(100);
     }
 
     public void awaitReady() {

@@ -85,6 +85,7 @@ public final class SimulatedServer {
             note("starts");
             running = null;
             process = newProcess();
+            process.setClockTick(cluster.shape().clockTickMicros());
             var world = new ServerWorld(process, cluster.meshes().join(id(), process), disk.mount(process));
             world.loop("main").execute(() -> run(world));
         }

@@ -94,7 +94,7 @@ public final class Operator {
 
     private void grow() {
         int added = dice.between(1, 2);
-        order("grow", Order.forGroups(cluster.shape().groups() + added));
+        order("grow", Order.forGroups(cluster.planGroups(added)));
         once("use the new groups", () -> onGrown.accept(added));
     }
 

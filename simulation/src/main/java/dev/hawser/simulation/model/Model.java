@@ -32,7 +32,7 @@ public final class Model {
         }
     }
 
-    private record Committed(Attempt attempt, long time, long confirmedNanos) {}
+    private record Committed(Attempt attempt, long time, long beganNanos, long confirmedNanos) {}
 
     /** Every attempt, whatever becomes of it, must have read its snapshot with its own writes on top. */
     public void attempted(Attempt attempt) {
@@ -47,7 +47,7 @@ public final class Model {
 
     public void committed(Attempt attempt, long time, long beganNanos, long confirmedNanos) {
         if (time > attempt.snapshotTime()) {
-            writers.add(new Committed(attempt, time, confirmedNanos));
+            writers.add(new Committed(attempt, time, beganNanos, confirmedNanos));
             return;
         }
         for (Subject<?> subject : attempt.subjects()) {
@@ -88,10 +88,35 @@ public final class Model {
         for (Committed commit : writers) {
             for (Subject<?> subject : commit.attempt().subjects()) {
                 Fit fit = of(subject).commit(commit.attempt().steps(), commit.time(), commit.confirmedNanos());
-                expect(subject, commit.time() - 1, fit == Fit.MATCHES, () -> commit + " does not replay: " + fit);
+                expect(subject, commit.time() - 1, fit == Fit.MATCHES, () -> "replay " + fit + " for " + commit);
             }
         }
         checks.forEach(Runnable::run);
+        checkRealTime();
+    }
+
+    /** Times may order two commits against real time only if no state can show it. */
+    private void checkRealTime() {
+        for (int i = 0; i < writers.size(); i++) {
+            Committed first = writers.get(i);
+            for (Committed second : writers.subList(i + 1, writers.size())) {
+                if (second.confirmedNanos() < first.beganNanos()) {
+                    for (Subject<?> subject : first.attempt().subjects()) {
+                        long before = first.time() - 1;
+                        boolean commute = of(subject)
+                                .commute(
+                                        first.attempt().steps(),
+                                        second.attempt().steps(),
+                                        before);
+                        expect(
+                                subject,
+                                before,
+                                commute,
+                                () -> first + " is ordered before " + second + ", which had been confirmed");
+                    }
+                }
+            }
+        }
     }
 
     private void expect(Subject<?> subject, long time, boolean holds, Supplier<String> explanation) {

@@ -9,6 +9,11 @@ public record Step<S>(Operation<S> operation, String result) {
         return new Step<>(operation, String.valueOf(operation.real().apply(tx, share)));
     }
 
+    /** Does it to the plain state, and returns the result. */
+    String replay(S state) {
+        return String.valueOf(operation.plain().apply(state));
+    }
+
     @Override
     public String toString() {
         return operation + " -> " + result;

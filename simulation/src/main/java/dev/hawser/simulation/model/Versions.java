@@ -48,6 +48,15 @@ final class Versions<S> {
                 || byTime.tailMap(time, false).keySet().stream().anyMatch(later -> tryAt(steps, later) == fit);
     }
 
+    /** Tells whether two transactions leave the same state in either order, if both orders are possible. */
+    boolean commute(List<Step<?>> one, List<Step<?>> other, long time) {
+        try {
+            return stateAfter(List.of(one, other), time).equals(stateAfter(List.of(other, one), time));
+        } catch (Operation.Rejected rejected) {
+            return true;
+        }
+    }
+
     /** Returns the time of the latest commit that was confirmed before the instant. */
     long latestConfirmedBefore(long instantNanos) {
         long latest = Long.MIN_VALUE;
@@ -57,19 +66,27 @@ final class Versions<S> {
         return latest;
     }
 
-    @SuppressWarnings("unchecked") // A step with this subject has its type of state.
+    private String stateAfter(List<List<Step<?>>> transactions, long time) {
+        S state = subject.copy(at(time));
+        transactions.forEach(steps -> own(steps).forEach(step -> step.replay(state)));
+        return state.toString();
+    }
+
     private Fit run(List<Step<?>> steps, S state) {
         try {
-            for (Step<?> step : steps) {
-                if (step.operation().subject().equals(subject)
-                        && !String.valueOf(((Step<S>) step).operation().plain().apply(state))
-                                .equals(step.result())) {
-                    return Fit.DIFFERS;
-                }
-            }
-            return Fit.MATCHES;
+            return own(steps).stream().allMatch(step -> step.replay(state).equals(step.result()))
+                    ? Fit.MATCHES
+                    : Fit.DIFFERS;
         } catch (Operation.Rejected rejected) {
             return Fit.REJECTED;
         }
+    }
+
+    @SuppressWarnings("unchecked") // A step with this subject has its type of state.
+    private List<Step<S>> own(List<Step<?>> steps) {
+        return steps.stream()
+                .filter(step -> step.operation().subject().equals(subject))
+                .map(step -> (Step<S>) step)
+                .toList();
     }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One process that keeps doing things at random: transactions, local reads, opening and closing, watching, resolving. */
@@ -27,6 +28,7 @@ public final class Application {
     private final Audit audit;
     private final Mix mix;
     private final SimulatedClient client;
+    private final Supplier<List<SimulatedClient>> peers;
     private final Dice dice;
     private final Set<String> opening = new HashSet<>();
     private final Loop watcherLoop;
@@ -36,7 +38,8 @@ public final class Application {
     private int inFlight;
     private boolean stopped;
 
-    public Application(Audit audit, Mix mix, SimulatedClient client, Dice dice) {
+    public Application(Audit audit, Mix mix, SimulatedClient client, Supplier<List<SimulatedClient>> peers, Dice dice) {
+        this.peers = peers;
         this.audit = audit;
         this.mix = mix;
         this.client = client;
@@ -91,16 +94,17 @@ public final class Application {
         });
     }
 
-    /** Straight after a commit is when a stale read is most likely, and real time has most to say against it. */
+    /** Straight after a commit, some process touches what it touched. That is when real time has most to say. */
     private void followUp(Plan plan) {
-        if (!stopped && dice.chance(0.2)) {
-            look();
-            if (!plan.appends().isEmpty()) {
-                audit.start(
-                        client,
-                        Plan.reading(dice.some(1, plan.appends())),
-                        TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)));
-            }
+        if (stopped || !dice.chance(0.3)) {
+            return;
+        }
+        look();
+        SimulatedClient follower = dice.pick(peers.get());
+        Plan sequel = mix.drawSequel(dice, audit, plan, follower.openShares());
+        TransactionOptions options = TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1));
+        if (!sequel.reads().isEmpty() || !sequel.operations().isEmpty()) {
+            follower.loop().execute(() -> audit.start(follower, sequel, options));
         }
     }
 

@@ -24,7 +24,7 @@ public final class Crowd {
     /** Starts one more application. */
     public void add() {
         SimulatedClient client = cluster.newClient(dice.oneOf(0, 50, 2_000));
-        applications.add(new Application(audit, mix, client, dice.fork()));
+        applications.add(new Application(audit, mix, client, this::clients, dice.fork()));
     }
 
     /** Returns the processes that are alive. */

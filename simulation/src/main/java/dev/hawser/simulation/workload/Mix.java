@@ -50,6 +50,20 @@ public record Mix(List<String> shares, List<Integer> kinds, double listShare, in
                 : Math.min(dice.between(1, 2 * (int) thinkMicros), RUSH_PERIOD_MICROS - phaseMicros);
     }
 
+    /** Draws a transaction that reads one of the plan's lists, or does something else to one of its subjects. */
+    Plan drawSequel(Dice dice, Audit audit, Plan plan, List<String> open) {
+        List<ListId> lists = plan.appends().stream()
+                .filter(list -> open.contains(list.share()))
+                .toList();
+        List<Operation<?>> operations = new ArrayList<>();
+        for (Operation<?> earlier : dice.some(1, plan.operations())) {
+            if (open.contains(earlier.subject().share())) {
+                operations.add(earlier.subject().draw(dice, audit.uniqueValue()));
+            }
+        }
+        return new Plan(dice.some(1, lists), List.of(), operations);
+    }
+
     Plan drawPlan(Dice dice, Audit audit, List<String> open) {
         List<String> touched = dice.some(dice.between(1, width), open);
         List<ListId> reads = new ArrayList<>();

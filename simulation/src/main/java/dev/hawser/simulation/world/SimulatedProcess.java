@@ -13,6 +13,7 @@ public final class SimulatedProcess {
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final double clockRate;
     private long clockOffsetMicros;
+    private long clockTickMicros = 1;
     private long pausedUntilMicros;
     private boolean alive = true;
     private final List<Consumer<Boolean>> endListeners = new ArrayList<>();
@@ -68,6 +69,11 @@ public final class SimulatedProcess {
         loops.forEach(SimulatedLoop::resume);
     }
 
+    /** Makes the clock stand still between ticks, as on some systems it does. Call it before the clock is read. */
+    public void setClockTick(long micros) {
+        clockTickMicros = micros;
+    }
+
     public void jumpClock(long micros) {
         clockOffsetMicros += micros;
     }
@@ -78,7 +84,7 @@ public final class SimulatedProcess {
     }
 
     long clockMicros() {
-        return clockOffsetMicros + (long) (timeline.nowMicros() * clockRate);
+        return clockOffsetMicros + (long) (timeline.nowMicros() * clockRate) / clockTickMicros * clockTickMicros;
     }
 
     long pauseLeftMicros() {

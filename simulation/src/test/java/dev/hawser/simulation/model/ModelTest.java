@@ -24,7 +24,7 @@ class ModelTest {
         model.committed(increment(0, 1), 10, 0, 0);
         model.committed(increment(0, 1), 20, 0, 0);
 
-        assertThatThrownBy(model::check).hasMessageContaining("does not replay");
+        assertThatThrownBy(model::check).hasMessageContaining("replay DIFFERS");
     }
 
     @Test
