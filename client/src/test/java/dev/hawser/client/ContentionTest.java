@@ -72,6 +72,41 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
+    void aQuickBodyThatItsOwnProcessMayHaveDoomedRunsAgainWithoutATurn() {
+        client.runAsync(tx -> write(tx, "berth", "slot", "x"));
+        submitted();
+        client.runAsync(tx -> {
+            write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");
+            if (tx.attempt() == 1) {
+                gateway.send(entry(YARD, 101, foreign(1), put("slot", "newer")), end(101));
+            }
+        });
+
+        assertThat(submitted().snapshot()).isEqualTo(101);
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isEmpty();
+    }
+
+    @Test
+    void aReaderThatItsOwnProcessKeepsPassingTakesATurn() {
+        for (int i = 0; i < 20; i++) {
+            rewriteSlot("!");
+            client.runAsync(tx -> write(tx, "berth", "slot", read(tx, "berth", "slot") + "!"));
+        }
+        client.transactAsync(tx -> read(tx, "yard", "slot") + read(tx, "berth", "slot"));
+        List<ToGateway.AskTurn> asked = List.of();
+        for (int round = 0, time = 100; round < 200 && asked.isEmpty(); round++) {
+            rewriteSlot("!");
+            client.runAsync(tx -> write(tx, "berth", "slot", read(tx, "berth", "slot") + "!"));
+            for (ToGateway.Submit submit : gateway.takeAll(ToGateway.Submit.class)) {
+                commit(submit.attempt(), ++time);
+            }
+            asked = gateway.takeAll(ToGateway.AskTurn.class);
+        }
+
+        assertThat(asked).singleElement().matches(ask -> ask.claims().contains(READS_SLOT));
+    }
+
+    @Test
     void theLeaseCoversASlowBodyAndDoublesWhenATurnIsLost() {
         client.runAsync(tx -> {
             write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");

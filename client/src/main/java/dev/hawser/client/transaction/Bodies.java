@@ -152,11 +152,13 @@ public final class Bodies {
             // A pool's thread that waits inside one body may be lent to another.
             boolean wasInside = inside[0];
             inside[0] = true;
+            long startMicros = loop.nowMicros();
             try {
                 return body.apply(draft);
             } finally {
                 inside[0] = wasInside;
                 draft.end();
+                call.bodyMicros += loop.nowMicros() - startMicros;
             }
         }
 

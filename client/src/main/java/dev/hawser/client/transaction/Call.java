@@ -71,6 +71,9 @@ final class Call {
     volatile int runs;
     boolean knownToLoop;
 
+    /** How long all its runs have spent in the body. */
+    long bodyMicros;
+
     // The rest belongs to the loop.
     Stage stage = Stage.RUNNING;
     long stageSinceMicros;
@@ -104,7 +107,7 @@ final class Call {
 
     final List<Lines.Line> lines = new ArrayList<>(4);
     int linesAwaited;
-    int timesInLine;
+    final Patience patience = new Patience();
 
     @Nullable
     Turn turn;

@@ -35,9 +35,6 @@ public final class Calls {
     /** How long a rerun may keep the process's other calls waiting in line. */
     private static final long SLOW_RUN_MICROS = Micros.ofMillis(250);
 
-    /** A call whose keys differ from run to run may wait in line again and again. After this many, it takes a turn. */
-    private static final int MAX_TIMES_IN_LINE = 4;
-
     private final Loop loop;
     private final Connection connection;
     private final Views views;
@@ -227,13 +224,20 @@ public final class Calls {
         }
         Spot busy = lines.obstacleOf(call);
         Spot lostOn = busy != null ? busy : draft.overwrittenIn(views.latest());
-        if (lostOn != null) {
+        if (lostOn != null && busy == null && mayHaveLostToOwnCommit(call, lostOn)) {
+            call.contested = lostOn;
+            runAgain(call);
+        } else if (lostOn != null) {
             onLoss(call, lostOn);
         } else if (hasWaitedForRoom || sender.hasRoomForNewcomer()) {
             send(call);
         } else {
             enter(call, Stage.UNSENT);
         }
+    }
+
+    private boolean mayHaveLostToOwnCommit(Call call, Spot lostOn) {
+        return byId.size() > 1 && call.patience.allowsRerun(call.submission(), lostOn, call.bodyMicros);
     }
 
     private boolean endIfHopeless(Call call, Draft draft) {
@@ -269,9 +273,9 @@ public final class Calls {
         call.draft = null;
         call.obstacle = AbortReason.CONFLICT;
         call.contested = spot != null ? spot : call.contested;
-        if (spot != null && lines.isHeldByAnother(spot, call) && call.timesInLine++ < MAX_TIMES_IN_LINE) {
+        if (spot != null && lines.isHeldByAnother(spot, call) && call.patience.allowsWait(call.submission(), spot)) {
             enter(call, Stage.IN_LINE);
-            lines.join(call, spot);
+            lines.join(call, spot, call.patience.keepsItsKeys());
             return;
         }
         enter(call, Stage.AWAITING_TURN);
@@ -315,7 +319,7 @@ public final class Calls {
         call.obstacle = obstacle;
         call.contested = spot;
         call.rank = 0;
-        call.timesInLine = 0;
+        call.patience.restore();
         release(call);
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call holds a line for each key that it is writing, or asking a turn for. Calls that would only lose to it wait
  * there, and run again one by one. A call joins all its lines at one moment and holds none from before, so all lines
- * agree on the order, and there is neither deadlock nor starvation.
+ * agree on the order, and there is no deadlock.
  */
 final class Lines {
     private final Map<Spot, Line> bySpot = new HashMap<>();
@@ -48,10 +48,13 @@ final class Lines {
         return line != null && !line.holder.equals(call);
     }
 
-    /** Makes the call wait for a key that another holds, and for the others that it is likely to need again. */
-    void join(Call call, Spot obstacle) {
+    /** Makes the call wait for a key that another holds, and perhaps for all its other keys too. */
+    void join(Call call, Spot obstacle, boolean forAllKeys) {
         leave(call);
         enter(call, obstacle);
+        if (!forAllKeys) {
+            return;
+        }
         call.submission().readAndWritten.forEach(spot -> enter(call, spot));
         for (Spot spot : call.submission().onlyRead) {
             if (isBeingWritten(spot)) {
