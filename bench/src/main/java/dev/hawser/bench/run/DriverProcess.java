@@ -30,6 +30,7 @@ final class DriverProcess implements AutoCloseable {
         this.process = ChildJvm.of(DriverMain.class)
                 .jvmOptions(
                         "-Xmx" + heapMib(assignment) + "m",
+                        "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
                         "-Dhawser.client.loops=" + cores,
                         "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + Math.max(2, cores))
                 .jvmOptions(jvmOptions)
