@@ -10,20 +10,28 @@ import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.Fenced;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 
-/** Finds out what became of ids, by fencing each in the directory and then in every group. */
+/**
+ * Finds out what became of ids, by fencing each in the directory and then in every group. An outage can leave thousands
+ * unknown at once, so only some are pursued at a time, and the groups keep room for the commits that follow it.
+ */
 public final class Resolver {
     private static final long REPEAT_MICROS = Micros.ofMillis(200);
     private static final long PATIENCE_MICROS = Micros.ofSeconds(5);
+    private static final int MAX_PURSUED = 64;
 
     private final Routes routes;
     private final Catalog catalog;
-    private final Map<TxId, Inquiry> inquiries = new LinkedHashMap<>();
+    private final Map<TxId, Inquiry> inquiries = new HashMap<>();
+    private final Deque<Inquiry> waiting = new ArrayDeque<>();
+    private final List<Inquiry> pursued = new ArrayList<>();
 
     /** The outcome of an id. The time is that of the commit, or 0. */
     public record Outcome(Resolution resolution, long time) {}
@@ -39,9 +47,10 @@ public final class Resolver {
         if (inquiry == null) {
             inquiry = new Inquiry(id);
             inquiries.put(id, inquiry);
-            catalog.fence(id, routes.loop(), Answer.of(inquiry::fenceGroups, inquiry::fail));
+            waiting.add(inquiry);
         }
         inquiry.answers.add(answer);
+        pursueMore();
     }
 
     public void take(Fenced fenced) {
@@ -52,7 +61,7 @@ public final class Resolver {
     }
 
     public void leaderChanged(int group) {
-        for (Inquiry inquiry : inquiries.values()) {
+        for (Inquiry inquiry : pursued) {
             if (inquiry.unsettled.contains(group)) {
                 inquiry.ask(group);
             }
@@ -60,8 +69,18 @@ public final class Resolver {
     }
 
     public void tick() {
-        if (!inquiries.isEmpty()) {
-            List.copyOf(inquiries.values()).forEach(Inquiry::tick);
+        List.copyOf(pursued).forEach(Inquiry::tick);
+        long nowMicros = routes.loop().nowMicros();
+        while (!waiting.isEmpty() && nowMicros - waiting.element().startedAtMicros >= PATIENCE_MICROS) {
+            waiting.remove().fail(new Problem(Problem.Code.UNAVAILABLE, "too many ids are being resolved"));
+        }
+    }
+
+    private void pursueMore() {
+        while (pursued.size() < MAX_PURSUED && !waiting.isEmpty()) {
+            Inquiry inquiry = waiting.remove();
+            pursued.add(inquiry);
+            catalog.fence(inquiry.id, routes.loop(), Answer.of(inquiry::fenceGroups, inquiry::fail));
         }
     }
 
@@ -78,6 +97,7 @@ public final class Resolver {
 
         Inquiry(TxId id) {
             this.id = id;
+            this.startedAtMicros = routes.loop().nowMicros();
         }
 
         void fenceGroups(int groupCount) {
@@ -131,12 +151,18 @@ public final class Resolver {
         }
 
         private void conclude(Outcome outcome) {
-            inquiries.remove(id);
+            end();
             answers.forEach(answer -> answer.accept(outcome));
         }
 
-        void fail(Problem problem) {
+        private void end() {
             inquiries.remove(id);
+            pursued.remove(this);
+            pursueMore();
+        }
+
+        void fail(Problem problem) {
+            end();
             answers.forEach(answer -> answer.fail(problem));
         }
     }

@@ -22,7 +22,9 @@ import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.turns.HotObjects;
 import dev.hawser.server.store.turns.Turns;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One term of leading a group: it hands each message to the part whose job it is, and keeps those parts' time. */
 public final class Leader {
@@ -30,6 +32,9 @@ public final class Leader {
     private static final long RECHECK_MICROS = Micros.ofMillis(2);
     private static final long IDLE_TICK_MICROS = Micros.ofSeconds(1);
     private static final long HOT_HALF_LIFE_MICROS = Micros.ofSeconds(5);
+    private static final int MAX_FENCING = 1_024;
+
+    private record FenceRequest(Mailbox lane, TxId id) {}
 
     private final GroupContext context;
     private final GroupState state;
@@ -44,7 +49,9 @@ public final class Leader {
     private final LatestTimes latestTimes;
     private final Forgetting forgetting;
     private final List<Runnable> onStop = new ArrayList<>();
+    private final Set<FenceRequest> fencing = new HashSet<>();
     private long forgotAtMicros;
+    private boolean recheckPosted;
     private boolean recheckScheduled;
     private boolean stopped;
 
@@ -96,11 +103,11 @@ public final class Leader {
         } else if (message instanceof ToGroup.QueueForTurn request) {
             if (turns.queue(lane(server, request.lane()), request)) {
                 hotObjects.queued(request);
-                recheck();
+                recheckAfterMessages();
             }
         } else if (message instanceof ToGroup.LeaveTurn leave) {
             turns.leave(leave.id(), leave.request());
-            recheck();
+            recheckAfterMessages();
         } else if (message instanceof ToGroup.Check check) {
             admission.onCheck(lane(server, check.lane()), check.attempt());
         } else if (message instanceof ToGroup.Fence fence) {
@@ -138,11 +145,14 @@ public final class Leader {
         return hotObjects.hottest(limit);
     }
 
+    /** Lanes repeat what is not answered, so logging each repeat would feed the very delay that causes them. */
     private void fence(Mailbox lane, TxId id) {
-        if (!batcher.isFull()) {
-            batcher.log(
-                    new Command.Fence(id),
-                    unused -> context.courier().send(lane, state.findingOn(id, context.group())));
+        var request = new FenceRequest(lane, id);
+        if (!batcher.isFull() && fencing.size() < MAX_FENCING && fencing.add(request)) {
+            batcher.log(new Command.Fence(id), unused -> {
+                fencing.remove(request);
+                context.courier().send(lane, state.findingOn(id, context.group()));
+            });
         }
     }
 
@@ -151,6 +161,19 @@ public final class Leader {
         admission.retryWaiting();
         turns.grantReady();
         recheckSoon();
+    }
+
+    /** A recheck looks at everything that waits, so one for each message of a burst would take the square of the load. */
+    private void recheckAfterMessages() {
+        if (!recheckPosted) {
+            recheckPosted = true;
+            context.loop().execute(() -> {
+                recheckPosted = false;
+                if (!stopped) {
+                    recheck();
+                }
+            });
+        }
     }
 
     private void recheckSoon() {

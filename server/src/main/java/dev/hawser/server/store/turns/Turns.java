@@ -14,6 +14,7 @@ import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -131,8 +132,12 @@ public final class Turns {
 
     /** Grants the turns that have come. */
     public void grantReady() {
+        if (atFront.isEmpty()) {
+            return;
+        }
+        Set<Ticket> threatened = threatened();
         for (Ticket ticket : List.copyOf(atFront)) {
-            if (isClear(ticket)) {
+            if (!threatened.contains(ticket) && isClear(ticket)) {
                 atFront.remove(ticket);
                 // An older ticket may have arrived since this one came to the front.
                 if (!queueBehindOlder(ticket)) {
@@ -198,23 +203,26 @@ public final class Turns {
                 return false;
             }
         }
-        for (Command.Validate admitted : host.admitted()) {
-            if (claims.concerns(admitted.attempt()) && spoils(admitted, ticket)) {
-                return false;
-            }
-        }
         return true;
     }
 
-    private boolean spoils(Command.Validate admitted, Ticket ticket) {
-        boolean leavesMarks = admitted.groups().size() > 1;
-        for (Claim claim : Claim.of(admitted.attempt())) {
-            if (claims.find(claim, held -> held.holder().equals(ticket) && spoils(claim, leavesMarks, held.claim()))
-                    != null) {
-                return true;
+    /** Finds the tickets that an attempt on its way into the log could spoil, in one pass however many are waiting. */
+    private Set<Ticket> threatened() {
+        Set<Ticket> threatened = new HashSet<>();
+        for (Command.Validate admitted : host.admitted()) {
+            if (!claims.concerns(admitted.attempt())) {
+                continue;
+            }
+            boolean leavesMarks = admitted.groups().size() > 1;
+            for (Claim claim : Claim.of(admitted.attempt())) {
+                claims.forEachOverlapping(claim, held -> {
+                    if (spoils(claim, leavesMarks, held.claim())) {
+                        threatened.add(held.holder());
+                    }
+                });
             }
         }
-        return false;
+        return threatened;
     }
 
     /**
