@@ -45,10 +45,11 @@ record Instructions(
 
     @Override
     public void sendAtRate(double perSecond, Function<RandomGenerator, Job> jobs) {
-        pacer.atRandom(
-                perSecond,
-                random.split(),
-                (own, dueNanos) -> sender.send(actor, jobs.apply(own), dueNanos, applied -> {}));
+        pacer.atRandom(perSecond, random.split(), (own, dueNanos) -> {
+            if (own.nextDouble() < timetable.loadAt(dueNanos)) {
+                sender.send(actor, jobs.apply(own), dueNanos, applied -> {});
+            }
+        });
     }
 
     @Override

@@ -1,37 +1,45 @@
 package dev.hawser.bench.measure;
 
-import java.util.function.DoubleBinaryOperator;
-
 /** The single numbers of a run, each with the way in which two of them merge. */
 public enum Figure {
-    DRIVER_JVMS(Double::sum),
-    MOST_PROCESSES_PER_JVM(Math::max),
-    DRIVER_CORES(Double::sum),
-    SERVER_CORES(Double::sum),
-    SERVER_START_BYTES(Double::sum),
-    SERVER_END_BYTES(Double::sum),
-    MAX_WAIT_MILLIS(Math::max),
-    COMMIT_STALL_MILLIS(Math::max),
-    VIEW_STALL_MILLIS(Math::max),
-    SAMPLED_VIEWS(Double::sum),
-    COMPARED_COPIES(Double::sum),
-    RESOLVED_UNKNOWNS(Double::sum),
-    FAULT_START_SECONDS(Math::min),
-    FAULT_END_SECONDS(Math::max),
+    DRIVER_JVMS(Merge.SUM),
+    MOST_PROCESSES_PER_JVM(Merge.MAX),
+    DRIVER_CORES(Merge.SUM),
+    SERVER_CORES(Merge.SUM),
+    SERVER_START_BYTES(Merge.SUM),
+    SERVER_END_BYTES(Merge.SUM),
+    MAX_WAIT_MILLIS(Merge.MAX),
+    COMMIT_STALL_MILLIS(Merge.MAX),
+    VIEW_STALL_MILLIS(Merge.MAX),
+    SAMPLED_VIEWS(Merge.SUM),
+    COMPARED_COPIES(Merge.SUM),
+    RESOLVED_UNKNOWNS(Merge.SUM),
+    FAULT_START_SECONDS(Merge.MIN),
+    FAULT_END_SECONDS(Merge.MAX),
     /** When the system is expected to start recovering, which for some faults is before they end. */
-    RECOVERY_FROM_SECONDS(Math::max),
-    CURRENT_AGAIN_MILLIS(Math::max),
-    CAPACITY_PER_SECOND(Double::sum),
-    OFFERED_PER_SECOND(Double::sum),
-    GOODPUT_PER_SECOND(Double::sum);
+    RECOVERY_FROM_SECONDS(Merge.MAX),
+    CURRENT_AGAIN_MILLIS(Merge.MAX),
+    CAPACITY_PER_SECOND(Merge.SUM),
+    OFFERED_PER_SECOND(Merge.SUM),
+    GOODPUT_PER_SECOND(Merge.SUM);
 
-    private final DoubleBinaryOperator merger;
+    private enum Merge {
+        SUM,
+        MIN,
+        MAX
+    }
 
-    Figure(DoubleBinaryOperator merger) {
-        this.merger = merger;
+    private final Merge merge;
+
+    Figure(Merge merge) {
+        this.merge = merge;
     }
 
     double merge(double one, double other) {
-        return merger.applyAsDouble(one, other);
+        return switch (merge) {
+            case SUM -> one + other;
+            case MIN -> Math.min(one, other);
+            case MAX -> Math.max(one, other);
+        };
     }
 }

@@ -13,6 +13,11 @@ public record Timetable(long startNanos, long measureNanos, long endNanos) {
         return nanos >= measureNanos && nanos < endNanos;
     }
 
+    /** Returns how much of an open loop's load is offered. It rises over half the warm-up, while the JVMs are still slow. */
+    public double loadAt(long nanos) {
+        return nanos >= measureNanos ? 1 : Math.min(1, 2.0 * (nanos - startNanos) / (measureNanos - startNanos));
+    }
+
     /** Returns the moment at which a fraction of the measured time has passed. */
     public long at(double fraction) {
         return measureNanos + (long) (fraction * (endNanos - measureNanos));

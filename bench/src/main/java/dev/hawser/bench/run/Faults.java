@@ -8,18 +8,11 @@ import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.launch.ServerProcess;
 import dev.hawser.launch.Signals;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The events that can be added to a run, each timed as a fraction of the measured time. */
 record Faults(
-        Timetable timetable,
-        Drivers drivers,
-        List<ServerProcess> servers,
-        Measurements measurements,
-        Audience audience) {
+        Timetable timetable, Drivers drivers, LocalServers servers, Measurements measurements, Audience audience) {
     private static final double STRIKE_AT = 1.0 / 3;
     private static final double RETURN_AT = 2.0 / 3;
     private static final long MAX_OUTAGE_NANOS = 10 * Timetable.SECOND_NANOS;
@@ -38,12 +31,7 @@ record Faults(
 
     private void takeOutBusiestServer(String verb, Consumer<ServerProcess> strike, Consumer<ServerProcess> restore) {
         Waits.until(timetable.measureNanos());
-        List<Duration> before = servers.stream().map(ServerProcess::cpuTime).toList();
-        Waits.until(timetable.at(STRIKE_AT));
-        ServerProcess busiest = servers.stream()
-                .filter(ServerProcess::isStore)
-                .max(Comparator.comparing(server -> server.cpuTime().minus(before.get(servers.indexOf(server)))))
-                .orElseThrow();
+        ServerProcess busiest = servers.busiestLeaderUntil(timetable.at(STRIKE_AT));
         audience.onNews(verb + " the busiest leader, " + busiest);
         noteNow(Figure.FAULT_START_SECONDS, Figure.RECOVERY_FROM_SECONDS);
         strike.accept(busiest);

@@ -42,26 +42,28 @@ public final class Part {
     public PartResult run() {
         ViewBoard.fileOf(plan.run()).toFile().deleteOnExit();
         try (Hawser hawser = Dataset.connect(access)) {
-            var dataset = new Dataset(hawser, plan.workload());
             if (plan.parts() == 1) {
-                conduct(dataset, stage -> {});
+                conduct(hawser, stage -> {});
             } else {
-                conductAmongOthers(dataset, new Meeting(hawser, plan, settings.index()));
+                conductAmongOthers(hawser);
             }
         }
         return new PartResult(plan, settings.index(), settings.seed(), measurements);
     }
 
-    private void conductAmongOthers(Dataset dataset, Meeting meeting) {
+    private void conductAmongOthers(Hawser hawser) {
+        var meeting = new Meeting(hawser, plan, settings.index());
         try {
-            conduct(dataset, meeting::reach);
+            conduct(hawser, meeting::reach);
         } catch (RuntimeException failure) {
             meeting.abandon(String.valueOf(failure.getMessage()));
             throw failure;
         }
     }
 
-    private void conduct(Dataset dataset, Consumer<String> meet) {
+    private void conduct(Hawser hawser, Consumer<String> meet) {
+        var dataset = new Dataset(hawser, plan.workload());
+        var local = new LocalServers(servers, hawser);
         boolean isFirst = settings.index() == 0;
         long tallyBefore = isFirst ? prepare(dataset) : 0;
         meet.accept("loaded");
@@ -69,22 +71,23 @@ public final class Part {
             audience.onNews("Starting " + plan.processesOf(settings.index()).size() + " clients in " + drivers.count()
                     + " JVMs, each client with its own connection and live copy");
             drivers.take(Step.of(Step.Kind.OPEN));
-            noteServerMemory(Figure.SERVER_START_BYTES);
+            noteServerMemory(local, Figure.SERVER_START_BYTES);
+            local.awaitSettled();
             meet.accept("ready");
 
             Timetable timetable = Timetable.of(plan, System.nanoTime() + LEAD_NANOS);
             drivers.take(Step.at(Step.Kind.START, timetable.startNanos()));
-            var faults = new Faults(timetable, drivers, servers, measurements, audience);
+            var faults = new Faults(timetable, drivers, local, measurements, audience);
             AtOnce.run(
                     () -> reportSeconds(timetable, drivers),
-                    () -> noteCores(timetable, drivers),
+                    () -> noteCores(timetable, drivers, local),
                     () -> Optional.ofNullable(plan.fault()).ifPresent(faults::cause));
             drivers.take(Step.of(Step.Kind.DRAIN));
             meet.accept("drained");
 
             audience.onNews("Comparing every copy, and auditing the data");
             drivers.take(Step.of(Step.Kind.FINISH), Measurements.class).forEach(measurements::add);
-            noteServerMemory(Figure.SERVER_END_BYTES);
+            noteServerMemory(local, Figure.SERVER_END_BYTES);
         }
         if (isFirst) {
             measurements.evidence.onAudited(dataset.audit(measurements) - tallyBefore);
@@ -119,29 +122,23 @@ public final class Part {
         }
     }
 
-    private void noteCores(Timetable timetable, Drivers drivers) {
+    private void noteCores(Timetable timetable, Drivers drivers, LocalServers local) {
         Waits.until(timetable.measureNanos());
         Duration driversBefore = drivers.cpuTime();
-        Duration serversBefore = serverCpuTime();
+        Duration serversBefore = local.cpuTime();
         Waits.until(timetable.endNanos());
         double millis = plan.durationSeconds() * 1e3;
         measurements.note(
                 Figure.DRIVER_CORES, drivers.cpuTime().minus(driversBefore).toMillis() / millis);
         if (measuresServers()) {
             measurements.note(
-                    Figure.SERVER_CORES, serverCpuTime().minus(serversBefore).toMillis() / millis);
+                    Figure.SERVER_CORES, local.cpuTime().minus(serversBefore).toMillis() / millis);
         }
     }
 
-    private Duration serverCpuTime() {
-        return servers.stream().map(ServerProcess::cpuTime).reduce(Duration.ZERO, Duration::plus);
-    }
-
-    /** Counting pauses a server. All are counted at once, so that none takes over the others' groups meanwhile. */
-    private void noteServerMemory(Figure figure) {
+    private void noteServerMemory(LocalServers local, Figure figure) {
         if (measuresServers()) {
-            AtOnce.map(servers, ServerProcess::liveHeapBytes)
-                    .forEach(bytes -> measurements.note(figure, bytes.doubleValue()));
+            measurements.note(figure, (double) local.liveBytes());
         }
     }
 

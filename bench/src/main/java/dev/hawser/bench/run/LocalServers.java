@@ -1,0 +1,55 @@
+package dev.hawser.bench.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.Hawser;
+import dev.hawser.bench.measure.Json;
+import dev.hawser.bench.plan.Waits;
+import dev.hawser.launch.ServerProcess;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The servers that a run has started for itself, of which there are none if it was given a cluster. */
+record LocalServers(List<ServerProcess> all, Hawser hawser) {
+    private static final Duration SETTLE_LIMIT = Duration.ofSeconds(20);
+
+    Duration cpuTime() {
+        return all.stream().map(ServerProcess::cpuTime).reduce(Duration.ZERO, Duration::plus);
+    }
+
+    /** Counting pauses a server. All are counted at once, so that none takes over the others' groups meanwhile. */
+    long liveBytes() {
+        return AtOnce.map(all, ServerProcess::liveHeapBytes).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    /** Gives the cluster time to spread its leaders again, after loading and counting have disturbed it. */
+    void awaitSettled() {
+        if (!all.isEmpty()) {
+            Waits.until(() -> status().path("settled").asBoolean(), SETTLE_LIMIT);
+        }
+    }
+
+    /** Watches the servers until then, and returns the one that used the most CPU of those that lead a group. */
+    ServerProcess busiestLeaderUntil(long nanos) {
+        Map<Integer, Duration> before =
+                all.stream().collect(Collectors.toMap(ServerProcess::id, ServerProcess::cpuTime));
+        Waits.until(nanos);
+        Set<Integer> leaders = new HashSet<>();
+        status().path("groups")
+                .forEach(group -> leaders.add(group.path("leader").asInt()));
+        return all.stream()
+                .max(Comparator.comparing((ServerProcess server) -> leaders.contains(server.id()))
+                        .thenComparing(server -> server.cpuTime().minus(before.get(server.id()))))
+                .orElseThrow();
+    }
+
+    private JsonNode status() {
+        return Json.read(hawser.admin("status", "{}"), JsonNode.class);
+    }
+}

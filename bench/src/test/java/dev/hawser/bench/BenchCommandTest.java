@@ -1,0 +1,113 @@
+package dev.hawser.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.hawser.Hawser;
+import dev.hawser.OutcomeUnknownException;
+import dev.hawser.SharedMap;
+import dev.hawser.TransactionOptions;
+import dev.hawser.bench.workload.Holdings;
+import dev.hawser.bench.workload.Note;
+import dev.hawser.bench.workload.Storm;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Tiny runs against one real server. They show that the command works, and judge no speed. */
+class BenchCommandTest {
+    private static final String TINY = " --scale 0.002 --writers 3 --warmup 0s --duration 2s"
+            + " --driver-jvm=-XX:+UseSerialGC --driver-jvm=-XX:TieredStopAtLevel=1";
+
+    private static LocalCluster cluster;
+
+    @TempDir
+    Path folder;
+
+    private final StringWriter printed = new StringWriter();
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.start(ClusterPlan.servers(1).jvmOptions("-Xmx1g"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"peak --fault reconnect", "moves", "storm --fault pause-consoles", "schedule"})
+    void aWorkloadRunsWithoutViolation(String workload) throws IOException {
+        int status = bench(workload + TINY + " --connect " + cluster.addresses() + " --json " + folder.resolve("json"));
+
+        assertThat(status).as(printed.toString()).isZero();
+        assertThat(report().get("commitsPerSecond").asDouble()).isPositive();
+        assertThat(report().get("comparedCopies").asInt()).isPositive();
+    }
+
+    @Test
+    void partsMeetThroughTheClusterAndAreMerged() throws IOException {
+        String run = "storm" + TINY + " --connect " + cluster.addresses() + " --run parts";
+        var first = CompletableFuture.supplyAsync(() -> bench(run + " --part 0/2 --result " + folder.resolve("0")));
+        assertThat(bench(run + " --part 1/2 --jvms 2 --result " + folder.resolve("1")))
+                .as(printed.toString())
+                .isZero();
+        assertThat(first.join()).as(printed.toString()).isZero();
+
+        assertThat(bench("merge " + folder.resolve("0") + " " + folder.resolve("1") + " --json "
+                        + folder.resolve("json")))
+                .isZero();
+        assertThat(report().get("processesPerJvm").asInt()).isEqualTo(1);
+        assertThat(report().get("visibleSamples").asInt()).isPositive();
+    }
+
+    @Test
+    void aCommitThatIsUndoneBehindTheWritersBacksFailsTheRun() throws OutcomeUnknownException {
+        try (Hawser vandal = Hawser.connect(cluster.addresses())) {
+            SharedMap<String, Note> notes = Holdings.of(
+                            vandal.create(new Storm("undone", 1).shares().get(0)))
+                    .notes();
+            CompletableFuture<Integer> status = CompletableFuture.supplyAsync(
+                    () -> bench("storm" + TINY + " --connect " + cluster.addresses() + " --run undone"));
+            vandal.run(TransactionOptions.DEFAULT.withDeadline(Duration.ofMinutes(1)), tx -> {
+                Note object = notes.get(tx, Holdings.HEADER);
+                if (object == null || object.tally() == 0) {
+                    tx.awaitChange();
+                }
+                notes.put(tx, Holdings.HEADER, Note.ofSize(1024));
+            });
+
+            assertThat(status.join()).isEqualTo(1);
+            assertThat(printed.toString()).contains("a confirmed commit is missing");
+        }
+    }
+
+    @Test
+    void aPartWithoutAClusterIsExplained() {
+        assertThat(bench("peak --part 1/2")).isEqualTo(CommandLine.ExitCode.USAGE);
+        assertThat(printed.toString()).contains("--part needs --connect and --run");
+    }
+
+    private int bench(String arguments) {
+        var out = new PrintWriter(printed, true);
+        return new CommandLine(new BenchCommand()).setOut(out).setErr(out).execute(arguments.split(" ", -1));
+    }
+
+    private JsonNode report() throws IOException {
+        return new ObjectMapper().readTree(folder.resolve("json").toFile());
+    }
+}
