@@ -39,7 +39,10 @@ final class Outbound {
     private static final int CONNECT_TIMEOUT_MILLIS = 700;
     private static final long TICK_MICROS = Micros.ofMillis(100);
     private static final int SILENT_TICKS = 10;
-    private static final int SILENT_TICKS_IN_TLS_HANDSHAKE = 50;
+
+    /** A socket that has just connected shows that the network works, so the receiver is only busy. */
+    private static final int SILENT_TICKS_BEFORE_GREETING = 50;
+
     private static final long RETRY_MICROS = Micros.ofMillis(100);
     private static final long RETRY_AFTER_REFUSAL_MICROS = Micros.ofSeconds(1);
 
@@ -158,7 +161,7 @@ final class Outbound {
             if (ended || !awaitingAnswer) {
                 return;
             }
-            if (++silentTicks < (answer == null && mesh.tls() != null ? SILENT_TICKS_IN_TLS_HANDSHAKE : SILENT_TICKS)) {
+            if (++silentTicks < (answer == null ? SILENT_TICKS_BEFORE_GREETING : SILENT_TICKS)) {
                 expectAnswer();
             } else {
                 fail("it does not answer", false);

@@ -101,6 +101,17 @@ class NettyMeshTest {
     }
 
     @Test
+    void aServerThatIsBusyForSecondsCanStillBeConnectedTo() throws Exception {
+        open(two, 0);
+        var busy = new CompletableFuture<Void>().completeOnTimeout(null, 2, TimeUnit.SECONDS);
+        two.loops.get(0).execute(busy::join);
+
+        one.mesh.send(group(2, 0), new byte[1]);
+
+        assertThat(delivered.poll(20, TimeUnit.SECONDS)).isNotNull();
+    }
+
+    @Test
     void aMalformedMessageCostsOnlyItsConnection() throws Exception {
         two.mesh.open(Mailbox.Kind.GROUP, 1, two.loops.get(0), (from, message) -> {
             throw new MalformedException("nonsense");
