@@ -12,7 +12,6 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Survey;
-import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
@@ -38,7 +37,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +59,6 @@ public final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long TICK_MICROS = Micros.ofMillis(100);
     private static final long STOP_STEP_PATIENCE_MICROS = Micros.ofSeconds(5);
-    private static final long STOP_POLL_MICROS = Micros.ofMillis(20);
 
     private final Loop loop;
     private final Control control;
@@ -76,7 +73,7 @@ public final class Server {
     private final @Nullable Gateway gateway;
     private final List<Timer> timers = new ArrayList<>();
     private final CompletableFuture<Void> halted = new CompletableFuture<>();
-    private volatile @Nullable String diskFailure;
+    private volatile @Nullable String logFailure;
     private volatile boolean ready;
     private @Nullable CompletableFuture<Void> drained;
     private boolean stopping;
@@ -94,9 +91,9 @@ public final class Server {
         var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
         var liveness = new Liveness(loop::nowMicros);
         control = new Control(self.id(), loop, copy, new DirectoryClient(loop, courier, copy), liveness);
-        heartbeats = new Heartbeats(loop, courier, copy, liveness, settings.seeds(), this::fitToLead);
+        heartbeats = new Heartbeats(loop, courier, copy, liveness, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
-        survey = new Survey(control, courier, chores, this::report, () -> usageOf(world));
+        survey = new Survey(control, courier, chores, this::report, world::usage);
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
         copy.onLearned(directory -> {
             clock.witness(directory.origin().startTime());
@@ -181,7 +178,7 @@ public final class Server {
                 stopping = true;
                 ready = false;
                 CompletableFuture<Void> draining = drainGateway();
-                await(draining::isDone, this::handOverAndHalt);
+                new Patience(loop, STOP_STEP_PATIENCE_MICROS).await(draining::isDone, this::handOverAndHalt);
             }
         });
         return halted;
@@ -210,7 +207,8 @@ public final class Server {
         if (halting) {
             return;
         }
-        courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, this::receive);
+        var mailbox = new ServerMailbox(leaders, heartbeats, control.client(), survey, this::forceRejoin);
+        courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         if (replicas != null) {
             control.copy().onSaved(directory -> replicas.reconcile());
         }
@@ -224,28 +222,6 @@ public final class Server {
         }
     }
 
-    private void receive(int from, ToServer message) {
-        if (message instanceof ToServer.Leading leading) {
-            leaders.heard(leading.group(), from, leading.term(), leading.settled());
-        } else if (message instanceof ToServer.Alive alive) {
-            heartbeats.onAlive(from, alive);
-        } else if (message instanceof ToServer.AskDirectory ask) {
-            heartbeats.onAskDirectory(from, ask);
-        } else if (message instanceof ToServer.DirectoryUpdate update) {
-            heartbeats.onUpdate(update);
-        } else if (message instanceof ToServer.Decided decided) {
-            control.client().onDecided(decided);
-        } else if (message instanceof ToServer.AskReport ask) {
-            survey.onAskReport(from, ask);
-        } else if (message instanceof ToServer.Report report) {
-            survey.onReport(from, report);
-        } else if (message instanceof ToServer.ForceRejoin order
-                && order.run() == heartbeats.run()
-                && replicas != null) {
-            replicas.forceRejoin(order.group());
-        }
-    }
-
     private void tick() {
         membership.keepRegistered();
         if (membership.isRemoved()) {
@@ -256,14 +232,27 @@ public final class Server {
         }
         Directory directory = control.copy().latest();
         ready = !stopping
+                && diskFailure() == null
                 && directory != null
                 && membership.isMember()
                 && (replicas == null || replicas.isCaughtUp(directory.layout()))
                 && (gateway == null || gateway.isReady());
     }
 
-    private List<Integer> fitToLead() {
-        return replicas == null || stopping ? List.of() : replicas.fitToLead();
+    private Heartbeats.Fitness fitness() {
+        return replicas == null || stopping || diskFailure() != null
+                ? new Heartbeats.Fitness(false, List.of())
+                : new Heartbeats.Fitness(true, replicas.fitToLead());
+    }
+
+    private @Nullable String diskFailure() {
+        return logFailure != null ? logFailure : control.copy().saveFailure();
+    }
+
+    private void forceRejoin(int group) {
+        if (replicas != null) {
+            replicas.forceRejoin(group);
+        }
     }
 
     private CompletableFuture<ServerReport> askForReports() {
@@ -278,7 +267,7 @@ public final class Server {
                                 control.self(),
                                 ready,
                                 control.copy().version(),
-                                diskFailure,
+                                diskFailure(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 gatewayReport.orElse(null)));
     }
@@ -294,21 +283,9 @@ public final class Server {
         if (replicas != null) {
             replicas.beginStopping();
         }
-        await(() -> replicas == null || !replicas.isHandingOver(), () -> {
+        new Patience(loop, STOP_STEP_PATIENCE_MICROS).await(() -> replicas == null || !replicas.isHandingOver(), () -> {
             var unused = halt();
         });
-    }
-
-    private void await(BooleanSupplier condition, Runnable next) {
-        await(condition, loop.nowMicros() + STOP_STEP_PATIENCE_MICROS, next);
-    }
-
-    private void await(BooleanSupplier condition, long deadlineMicros, Runnable next) {
-        if (condition.getAsBoolean() || loop.nowMicros() >= deadlineMicros) {
-            next.run();
-        } else {
-            loop.schedule(STOP_POLL_MICROS, () -> await(condition, deadlineMicros, next));
-        }
     }
 
     private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {
@@ -316,13 +293,8 @@ public final class Server {
         Loop checkpoints = world.loop("disk-checkpoints");
         return Replication.open(world.disk(), world.mesh(), log, checkpoints, settings.replication(), failure -> {
             LOG.error("The disk has failed, so this server's replicas have stopped. Mend it, and restart", failure);
-            diskFailure = failure.toString();
+            logFailure = failure.toString();
         });
-    }
-
-    private static Usage usageOf(World world) {
-        World.Usage usage = world.usage();
-        return new Usage(usage.cpuMicros(), usage.liveHeapBytes());
     }
 
     private static List<Loop> loops(World world, String prefix, int count) {

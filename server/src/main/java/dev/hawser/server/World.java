@@ -3,6 +3,7 @@ package dev.hawser.server;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.admin.Usage;
 
 /** All that a {@link Server} gets from outside. A real process and the simulation each provide one. */
 public interface World {
@@ -25,11 +26,4 @@ public interface World {
 
     /** Measures the process. It is called on a loop that may block. */
     Usage usage();
-
-    /**
-     * What the process has used.
-     *
-     * @param liveHeapBytes the heap in use after the latest collection
-     */
-    record Usage(long cpuMicros, long liveHeapBytes) {}
 }

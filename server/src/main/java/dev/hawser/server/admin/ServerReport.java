@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What one server says of itself.
  *
  * @param directoryVersion the version of its copy of the directory, or 0 if it has none
- * @param diskFailure why its replicas have stopped, if they have
+ * @param diskFailure why it cannot write to its disk, if it cannot
  * @param gateway null if it is no gateway
  */
 public record ServerReport(

@@ -45,13 +45,21 @@ final class StatusDigest {
                 directory.shares().count(),
                 directory.origin().phase(),
                 problems(),
-                groups.stream().allMatch(GroupView::isSettled)
-                        && Planner.next(layout, replies::containsKey).isEmpty(),
+                isSettled(),
                 layout.members().stream().map(this::describe).toList(),
                 groups.stream().map(group -> group.status(directory.shares())).toList(),
                 inDoubt(),
                 hottest(),
                 slowest());
+    }
+
+    private boolean isSettled() {
+        // A replica that is still being discarded can be what the next move waits for.
+        boolean discarding =
+                groups.stream().flatMap(group -> group.entry.leaving().stream()).anyMatch(replies::containsKey);
+        return !discarding
+                && groups.stream().allMatch(GroupView::isSettled)
+                && Planner.next(directory.layout(), replies::containsKey).isEmpty();
     }
 
     private List<String> problems() {

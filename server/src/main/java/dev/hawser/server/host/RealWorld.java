@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.World;
+import dev.hawser.server.admin.Usage;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.mesh.NettyMesh;
 import dev.hawser.server.host.security.ServerTls;

@@ -25,15 +25,18 @@ public sealed interface ToServer extends Message {
      * @param cluster its cluster, or 0 if it has no copy of the directory
      * @param version the version of its copy
      * @param run a random number that changes when it restarts
-     * @param fitToLead the groups in which it is a voter that has caught up; none while it stops
+     * @param takesReplicas whether it is a store whose disk works, and that is not about to stop
+     * @param fitToLead the groups in which it is a voter that has caught up
      */
-    record Alive(long cluster, long version, long run, List<Integer> fitToLead) implements ToServer {
+    record Alive(long cluster, long version, long run, boolean takesReplicas, List<Integer> fitToLead)
+            implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(2)
                     .writeLong(cluster)
                     .writeVarint(version)
                     .writeLong(run)
+                    .writeBoolean(takesReplicas)
                     .writeInts(fitToLead);
         }
     }
@@ -98,7 +101,13 @@ public sealed interface ToServer extends Message {
         int kind = in.readByte();
         return switch (kind) {
             case 1 -> new Leading(in.readInt(), in.readInt(), in.readVarint());
-            case 2 -> new Alive(in.readLong(), in.readVarint(), in.readLong(), in.readList(ByteReader::readInt));
+            case 2 ->
+                new Alive(
+                        in.readLong(),
+                        in.readVarint(),
+                        in.readLong(),
+                        in.readBoolean(),
+                        in.readList(ByteReader::readInt));
             case 3 -> new AskDirectory(in.readInt());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

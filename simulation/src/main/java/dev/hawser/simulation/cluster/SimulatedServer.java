@@ -7,6 +7,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.World;
+import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.access.Authenticator;

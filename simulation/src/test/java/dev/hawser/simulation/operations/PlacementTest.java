@@ -102,6 +102,20 @@ class PlacementTest {
     }
 
     @Test
+    void aNewServerWhoseDiskFailsIsNamedAndCanBeRemoved() {
+        var site = Site.ofThree();
+        site.add(4, "");
+        site.runFor(2);
+        site.failDisk(4);
+        site.runFor(10);
+        assertThat(site.status().problems()).singleElement().asString().contains("the disk of server 4 has failed");
+
+        site.admin("remove", Order.forServer(4));
+
+        assertThat(site.settle().groups()).extracting(GroupStatus::wanted).containsOnly(List.of(1, 2, 3));
+    }
+
+    @Test
     void everyFounderCanBeReplacedOverABadNetwork() {
         var site = Site.ofThree();
         site.create(1, "yard");

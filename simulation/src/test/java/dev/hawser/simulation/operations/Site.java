@@ -125,6 +125,10 @@ final class Site {
         crash(id);
     }
 
+    void failDisk(int id) {
+        disk(id).setAilment(SimulatedDisk.Ailment.FULL);
+    }
+
     void wipe(int id) {
         disks.put(id, new SimulatedDisk(dice.fork()));
     }

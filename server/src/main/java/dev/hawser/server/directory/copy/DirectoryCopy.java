@@ -29,6 +29,7 @@ public final class DirectoryCopy {
     private final List<Consumer<Directory>> onSaved = new ArrayList<>();
     private volatile @Nullable Directory latest;
     private volatile @Nullable Directory saved;
+    private volatile @Nullable String saveFailure;
     private @Nullable CompletableFuture<Void> closed;
     private boolean saving;
 
@@ -46,6 +47,11 @@ public final class DirectoryCopy {
     /** Returns the newest version on the disk. Replicas follow this one, so a disk never holds any that it can't explain. */
     public @Nullable Directory saved() {
         return saved;
+    }
+
+    /** Returns why the copy cannot be saved just now, if it cannot. */
+    public @Nullable String saveFailure() {
+        return saveFailure;
     }
 
     public long version() {
@@ -109,6 +115,7 @@ public final class DirectoryCopy {
         diskLoop.execute(() -> {
             try {
                 file.save(directory);
+                saveFailure = null;
                 loop.execute(() -> {
                     saving = false;
                     noteSaved(directory);
@@ -118,6 +125,7 @@ public final class DirectoryCopy {
                 });
             } catch (IOException failure) {
                 LOG.error("Cannot save the directory, so no replica can start here: {}", failure.toString());
+                saveFailure = failure.toString();
                 loop.schedule(SAVE_RETRY_MICROS, () -> {
                     saving = false;
                     save();

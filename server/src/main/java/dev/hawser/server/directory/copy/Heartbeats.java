@@ -29,7 +29,7 @@ public final class Heartbeats {
     private final DirectoryCopy copy;
     private final Liveness liveness;
     private final List<Integer> seeds;
-    private final Supplier<List<Integer>> fitToLead;
+    private final Supplier<Fitness> fitness;
     private final long run;
     private long nextFetchMicros;
     private long nextComplaintMicros;
@@ -40,17 +40,20 @@ public final class Heartbeats {
             DirectoryCopy copy,
             Liveness liveness,
             List<Integer> seeds,
-            Supplier<List<Integer>> fitToLead) {
+            Supplier<Fitness> fitness) {
         this.loop = loop;
         this.courier = courier;
         this.copy = copy;
         this.liveness = liveness;
         this.seeds = seeds;
-        this.fitToLead = fitToLead;
+        this.fitness = fitness;
         run = loop.random().nextLong() | 1;
         nextFetchMicros = loop.nowMicros();
         nextComplaintMicros = loop.nowMicros() + COMPLAINT_PERIOD_MICROS;
     }
+
+    /** What this server can take on, as its heartbeat tells it. */
+    public record Fitness(boolean takesReplicas, List<Integer> fitToLead) {}
 
     public Timer start() {
         beat();
@@ -109,7 +112,9 @@ public final class Heartbeats {
 
     private ToServer.Alive heartbeat() {
         Directory directory = copy.latest();
-        return new ToServer.Alive(directory == null ? 0 : directory.cluster(), copy.version(), run, fitToLead.get());
+        Fitness now = fitness.get();
+        return new ToServer.Alive(
+                directory == null ? 0 : directory.cluster(), copy.version(), run, now.takesReplicas(), now.fitToLead());
     }
 
     private void complain(String text) {

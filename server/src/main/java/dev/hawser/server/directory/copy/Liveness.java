@@ -30,9 +30,12 @@ public final class Liveness {
         return ifUp(server) != null;
     }
 
+    /** Tells whether the server can hold replicas, and has been up for a while. */
     public boolean isSteady(int server) {
         Heard heard = ifUp(server);
-        return heard != null && monotonicMicros.getAsLong() - heard.upSinceMicros() >= STEADY_MICROS;
+        return heard != null
+                && heard.heartbeat().takesReplicas()
+                && monotonicMicros.getAsLong() - heard.upSinceMicros() >= STEADY_MICROS;
     }
 
     public boolean isFitToLead(int server, int group) {

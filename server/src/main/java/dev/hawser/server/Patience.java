@@ -1,0 +1,23 @@
+package dev.hawser.server;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import java.util.function.BooleanSupplier;
+
+/** Waits on a loop for something that may never happen. */
+record Patience(Loop loop, long micros) {
+    private static final long POLL_MICROS = Micros.ofMillis(20);
+
+    /** Takes the next step once the condition holds, or the patience has run out. */
+    void await(BooleanSupplier condition, Runnable nextStep) {
+        poll(condition, loop.nowMicros() + micros, nextStep);
+    }
+
+    private void poll(BooleanSupplier condition, long deadlineMicros, Runnable nextStep) {
+        if (condition.getAsBoolean() || loop.nowMicros() >= deadlineMicros) {
+            nextStep.run();
+        } else {
+            loop.schedule(POLL_MICROS, () -> poll(condition, deadlineMicros, nextStep));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package dev.hawser.server;
+
+import dev.hawser.server.admin.Survey;
+import dev.hawser.server.directory.copy.Heartbeats;
+import dev.hawser.server.directory.group.DirectoryClient;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.ToServer;
+import java.util.function.IntConsumer;
+
+/** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
+record ServerMailbox(
+        Leaders leaders, Heartbeats heartbeats, DirectoryClient client, Survey survey, IntConsumer forceRejoin)
+        implements Courier.Handler<ToServer> {
+
+    @Override
+    public void handle(int from, ToServer message) {
+        if (message instanceof ToServer.Leading leading) {
+            leaders.heard(leading.group(), from, leading.term(), leading.settled());
+        } else if (message instanceof ToServer.Alive alive) {
+            heartbeats.onAlive(from, alive);
+        } else if (message instanceof ToServer.AskDirectory ask) {
+            heartbeats.onAskDirectory(from, ask);
+        } else if (message instanceof ToServer.DirectoryUpdate update) {
+            heartbeats.onUpdate(update);
+        } else if (message instanceof ToServer.Decided decided) {
+            client.onDecided(decided);
+        } else if (message instanceof ToServer.AskReport ask) {
+            survey.onAskReport(from, ask);
+        } else if (message instanceof ToServer.Report report) {
+            survey.onReport(from, report);
+        } else if (message instanceof ToServer.ForceRejoin order && order.run() == heartbeats.run()) {
+            forceRejoin.accept(order.group());
+        }
+    }
+}
