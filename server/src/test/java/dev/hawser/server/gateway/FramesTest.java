@@ -142,6 +142,51 @@ class FramesTest {
     }
 
     @Test
+    void aShareWaitsToJoinWhileItsCopyIsNewerThanTheViewCanBe() {
+        ScriptedProcess process = scene.process(berth);
+        scene.first.servingCopies = false;
+        process.stopProbing();
+        process.askToOpen(yard);
+        scene.runMillis(50);
+        long holdingBack = scene.second.prepare();
+        scene.runMillis(1);
+        scene.first.commit(yard, set("a", 1));
+        scene.first.servingCopies = true;
+        scene.runMillis(500);
+        assertThat(process.holds(yard)).isFalse();
+
+        scene.second.decide(holdingBack, holdingBack, berth);
+        scene.runMillis(50);
+        assertThat(process.counters(yard)).containsKey("a");
+    }
+
+    @Test
+    void aJoiningShareIsAsFreshAsTheProbeThatWasNamedWhileItWaited() {
+        ScriptedProcess process = scene.process(yard);
+        process.stopProbing();
+        long lateMicros = Micros.ofMillis(250);
+        scene.network = message -> List.of(message instanceof ToHub.CopyChunk ? lateMicros : 0);
+        process.askToOpen(berth);
+        scene.runMillis(10);
+
+        // The second group's time runs ahead, and the gateway hears only of the first of two commits there.
+        scene.network = message -> List.of(lateMicros);
+        scene.second.decide(0, Scene.START + Micros.ofSeconds(5), berth, set("heard", 1));
+        scene.second.up = false;
+        scene.second.decide(0, Scene.START + Micros.ofSeconds(9), berth, set("unheard", 1));
+        scene.network = message -> List.of(0L);
+        long probe = process.probe();
+        scene.runMillis(200);
+        assertThat(process.provenProbe).isEqualTo(probe);
+        scene.runMillis(500);
+        assertThat(process.holds(berth)).isFalse();
+
+        scene.second.failOver();
+        scene.runMillis(200);
+        assertThat(process.counters(berth)).containsKeys("heard", "unheard");
+    }
+
+    @Test
     void anOpenOnADeadGroupFailsAndNeverStallsTheOtherShares() {
         ScriptedProcess process = scene.process(yard);
         scene.second.up = false;
