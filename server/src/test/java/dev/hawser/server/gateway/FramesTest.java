@@ -312,6 +312,18 @@ class FramesTest {
     }
 
     @Test
+    void aLargeCommitIsInMemoryOnceHoweverManyWatchIt() {
+        ScriptedProcess one = scene.process(yard);
+        ScriptedProcess other = scene.process(yard);
+        long before = scene.first.commit(yard, set("a", 1));
+        long large = scene.first.commit(yard, filler("large", 900_000));
+        long after = scene.first.commit(yard, set("b", 1));
+        scene.runMillis(20);
+        assertThat(one.entryTimes).containsExactly(before, large, after);
+        assertThat(one.largestPacket).hasSizeGreaterThan(900_000).isSameAs(other.largestPacket);
+    }
+
+    @Test
     void aGapInTheFeedIsMendedAtOnceAndALostEndSoonAfter() {
         ScriptedProcess watcher = scene.process(yard);
         commitUnheard(add("n", 1));

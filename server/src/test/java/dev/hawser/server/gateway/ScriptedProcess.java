@@ -37,6 +37,7 @@ final class ScriptedProcess implements Link {
     /** The times of the entries so far, in order. */
     final List<Long> entryTimes = new ArrayList<>();
 
+    byte[] largestPacket = new byte[0];
     long view;
     long provenProbe;
     boolean closed;
@@ -166,6 +167,7 @@ final class ScriptedProcess implements Link {
     @Override
     public void send(byte[] packet) {
         bytesReceived += packet.length;
+        largestPacket = packet.length > largestPacket.length ? packet : largestPacket;
         List<ToProcess> messages = new ArrayList<>();
         for (var in = new ByteReader(packet); in.hasMore(); ) {
             messages.add(ToProcess.read(in));

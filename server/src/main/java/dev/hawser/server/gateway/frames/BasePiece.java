@@ -7,6 +7,7 @@ import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.shares.Stored;
 
@@ -39,14 +40,14 @@ final class BasePiece implements Piece {
     }
 
     @Override
-    public boolean writeSection(ByteWriter out, int roomBytes) {
+    public boolean writeSection(Outlet outlet, int roomBytes) {
         var changes = new ByteWriter(4096);
         boolean more = true;
         for (int keys = 0; more && keys < KEYS_PER_SECTION && changes.size() < roomBytes; keys++) {
             more = writeNextKey(changes);
         }
         if (changes.size() > 0 || kind == Section.Kind.FRESH_COPY) {
-            new ToProcess.FramePart(new Section(share, kind, changes.toSlice())).write(out);
+            outlet.send(new ToProcess.FramePart(new Section(share, kind, changes.toSlice())));
         }
         kind = Section.Kind.NET_CHANGE;
         return !more;

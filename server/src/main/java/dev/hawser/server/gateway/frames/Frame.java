@@ -1,14 +1,13 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.server.gateway.hub.Entries;
+import dev.hawser.server.gateway.lane.Outlet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** A frame on its way. It has captured all that it needs, and lets go of each piece once that is written. */
 final class Frame {
-    static final int PART_BYTES = 128 << 10;
-
+    private static final int PART_BYTES = Entries.LARGE_BYTES;
     private static final int SECTION_OVERHEAD_BYTES = 12;
     private static final int END_BYTES = 96;
 
@@ -46,15 +45,14 @@ final class Frame {
         return bulky;
     }
 
-    /** Returns about how much room the next part needs. */
-    int expectedBytes() {
-        return (int) Math.min(tailBytes, PART_BYTES) + END_BYTES;
-    }
-
     /** Writes the next part, and tells whether that was the last. */
-    boolean writePart(ByteWriter out) {
-        int limit = out.size() + PART_BYTES;
-        while (!pieces.isEmpty() && out.size() < limit && pieces.element().writeSection(out, limit - out.size())) {
+    boolean writePart(Outlet outlet) {
+        outlet.expect((int) Math.min(tailBytes, PART_BYTES) + END_BYTES);
+        long limit = outlet.bytesWritten() + PART_BYTES;
+        while (!pieces.isEmpty() && outlet.bytesWritten() < limit) {
+            if (!pieces.element().writeSection(outlet, (int) (limit - outlet.bytesWritten()))) {
+                return false;
+            }
             pieces.remove();
         }
         return pieces.isEmpty();

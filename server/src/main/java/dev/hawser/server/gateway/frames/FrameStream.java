@@ -252,7 +252,7 @@ public final class FrameStream {
         if (frame == null) {
             return;
         }
-        if (frame.writePart(outlet.writer(frame.expectedBytes()))) {
+        if (frame.writePart(outlet)) {
             finish(frame);
         } else {
             postStep(frame);

@@ -1,9 +1,9 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.Entries;
+import dev.hawser.server.gateway.lane.Outlet;
 
 /** Log entries, copied as the leader encoded them. */
 final class TailPiece implements Piece {
@@ -16,9 +16,14 @@ final class TailPiece implements Piece {
     }
 
     @Override
-    public boolean writeSection(ByteWriter out, int roomBytes) {
+    public boolean writeSection(Outlet outlet, int roomBytes) {
         Entries head = rest.head(roomBytes);
-        new ToProcess.FramePart(new Section(share, Section.Kind.ENTRIES, head.encoded())).write(out);
+        byte[] packet = head.count() == 1 ? head.firstAsPacket() : null;
+        if (packet != null) {
+            outlet.sendShared(packet);
+        } else {
+            outlet.send(new ToProcess.FramePart(new Section(share, Section.Kind.ENTRIES, head.encoded())));
+        }
         if (head.count() == rest.count()) {
             return true;
         }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class HeldShare {
     private final ShareTap tap;
     private final long firstIndex;
-    private final Tail tail = new Tail();
+    private final Tail tail;
     private final List<FedEntry> early = new ArrayList<>();
     private long earlyBytes;
     private @Nullable ShareObjects objects;
@@ -41,6 +41,7 @@ final class HeldShare {
     /** Starts collecting the entries that come after the index. */
     HeldShare(ShareTap tap, long firstIndex) {
         this.tap = tap;
+        this.tail = new Tail(tap.share());
         this.firstIndex = firstIndex;
     }
 

@@ -7,14 +7,14 @@ import dev.hawser.kernel.wire.ToProcess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of a session's link. All that one turn of the loop has for the process leaves as one message.
+ * The sending side of a session's link. All that one turn of the loop has for the process leaves as one packet.
  *
  * <p>Frames wait for a congested link, but replies cannot. So once enough of those have piled up the outlet stops
  * reading requests, and what is queued stays bounded.
  */
 public final class Outlet {
     private static final int FIRST_BYTES = 256;
-    private static final int FULL_MESSAGE_BYTES = 1 << 20;
+    private static final int FULL_PACKET_BYTES = 1 << 20;
     private static final int MAX_BYTES_WHILE_CONGESTED = 256 << 10;
 
     private final Loop loop;
@@ -24,10 +24,11 @@ public final class Outlet {
     private final Runnable postedFlush = this::runPostedFlush;
     private @Nullable ByteWriter pending;
     private boolean flushPosted;
+    private long bytesHandedOver;
     private long bytesWhileCongested;
     private boolean closed;
 
-    /** Makes an outlet that runs the task before each flush, as the last chance to add to the message. */
+    /** Makes an outlet that runs the task before each flush, as the last chance to add to the packet. */
     public Outlet(Loop loop, Link link, Counts counts, Runnable beforeFlush) {
         this.loop = loop;
         this.link = link;
@@ -39,14 +40,29 @@ public final class Outlet {
         if (!closed) {
             ByteWriter out = writer(FIRST_BYTES);
             message.write(out);
-            if (out.size() >= FULL_MESSAGE_BYTES) {
+            if (out.size() >= FULL_PACKET_BYTES) {
                 flush();
             }
         }
     }
 
-    /** Returns the message under way, which is given room for so many bytes if it is new. */
-    public ByteWriter writer(int expectedBytes) {
+    /** Sends a packet that other sessions are sent too, without copying it. */
+    public void sendShared(byte[] packet) {
+        flush();
+        handOver(packet);
+    }
+
+    /** Says about how much is to be sent next, which spares the packet's growing. */
+    public void expect(int bytes) {
+        writer(bytes);
+    }
+
+    /** Returns how much has been sent so far, the packet under way included. */
+    public long bytesWritten() {
+        return bytesHandedOver + (pending == null ? 0 : pending.size());
+    }
+
+    private ByteWriter writer(int expectedBytes) {
         if (pending == null) {
             pending = new ByteWriter(expectedBytes);
             flushSoon();
@@ -88,18 +104,23 @@ public final class Outlet {
     }
 
     private void flush() {
-        ByteWriter message = pending;
+        ByteWriter packet = pending;
         pending = null;
-        if (message == null || message.size() == 0) {
+        if (packet == null || packet.size() == 0) {
             return;
         }
         if (link.isCongested()) {
-            bytesWhileCongested += message.size();
+            bytesWhileCongested += packet.size();
             if (bytesWhileCongested > MAX_BYTES_WHILE_CONGESTED) {
                 link.setReading(false);
             }
         }
-        counts.bytesSent += message.size();
-        link.send(message.toArray());
+        handOver(packet.toArray());
+    }
+
+    private void handOver(byte[] packet) {
+        bytesHandedOver += packet.length;
+        counts.bytesSent += packet.length;
+        link.send(packet);
     }
 }
