@@ -1,6 +1,7 @@
 package dev.hawser.simulation;
 
 import dev.hawser.simulation.acts.CutOff;
+import dev.hawser.simulation.acts.Footrace;
 import dev.hawser.simulation.acts.GroupOutage;
 import dev.hawser.simulation.acts.Maintenance;
 import dev.hawser.simulation.acts.Recovery;
@@ -83,6 +84,7 @@ public final class Simulation {
             case 7, 8 -> new CutOff(stage).play();
             case 9, 10 -> playBlackout(stage);
             case 11 -> new Maintenance(stage).play();
+            case 12, 13, 14 -> new Footrace(stage).play();
             default -> {}
         }
     }

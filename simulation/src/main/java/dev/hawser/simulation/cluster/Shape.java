@@ -61,9 +61,7 @@ public record Shape(
                 (int) dice.scaled(200, 200_000),
                 drawStore(dice),
                 drawGateway(dice),
-                ReplicationSettings.defaults()
-                        .withSizes((int) dice.scaled(2_000, 32_000), (int) dice.scaled(256, 16_000))
-                        .withCheckpointsAfter(dice.scaled(4_000, 200_000), (int) dice.scaled(30, 1_000)));
+                drawReplication(dice));
     }
 
     /** Returns how many replicas of a group may be missing or damaged at once. */
@@ -100,6 +98,18 @@ public record Shape(
                 .withBeat(millisBetween(dice, 20, 200))
                 .withTail(millisBetween(dice, 20, 5_000), (int) dice.scaled(200, 50_000))
                 .withRetentions(millisBetween(dice, 100, 20_000), millisBetween(dice, 50, 20_000));
+    }
+
+    private static ReplicationSettings drawReplication(Dice dice) {
+        ReplicationSettings usual = ReplicationSettings.defaults();
+        return new ReplicationSettings(
+                usual.heartbeatMicros(),
+                usual.electionTimeoutMicros(),
+                (int) dice.scaled(2_000, 32_000),
+                (int) dice.scaled(256, 16_000),
+                dice.scaled(4_000, 200_000),
+                (int) dice.scaled(30, 1_000),
+                dice.scaled(2 << 20, usual.checkpointBytesPerSecond()));
     }
 
     private static long millisBetween(Dice dice, long lowest, long highest) {

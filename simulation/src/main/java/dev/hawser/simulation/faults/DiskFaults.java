@@ -4,6 +4,7 @@ import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ final class DiskFaults {
     private final Dice dice;
     private final BooleanSupplier replicasMayMove;
     private final Set<SimulatedServer> damaged = new LinkedHashSet<>();
+    private final List<SimulatedServer> awaitingRestart = new ArrayList<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
 
     DiskFaults(SimulatedCluster cluster, Ambush ambush, Dice dice, BooleanSupplier replicasMayMove) {
@@ -39,14 +41,20 @@ final class DiskFaults {
     private Runnable damage(Consumer<SimulatedServer> harm) {
         SimulatedServer server = ambush.victim(cluster.stores());
         // A server counts as ready without the groups that are on the move.
-        damaged.removeIf(mended -> mended.isReady() && !replicasMayMove.getAsBoolean());
+        damaged.removeIf(
+                mended -> mended.isReady() && !awaitingRestart.contains(mended) && !replicasMayMove.getAsBoolean());
         if (!damaged.contains(server) && damaged.size() >= cluster.shape().minority()) {
             keepCopy(server);
             return Fault.NOTHING;
         }
         damaged.add(server);
+        awaitingRestart.add(server);
         harm.accept(server);
-        return server::start;
+        return () -> {
+            awaitingRestart.remove(server);
+            server.kill();
+            server.start();
+        };
     }
 
     private void wipe(SimulatedServer server) {
@@ -61,8 +69,11 @@ final class DiskFaults {
         server.swapDisk(old);
     }
 
+    /** If the server runs on, it may find out when a peer asks for the file. */
     private void corrupt(SimulatedServer server) {
-        server.cutPower();
+        if (dice.chance(0.5)) {
+            server.cutPower();
+        }
         note(server + "'s disk is corrupt in " + server.disk().corrupt());
     }
 

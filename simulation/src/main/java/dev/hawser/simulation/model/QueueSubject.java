@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** A queue that is often empty, which is when consumers conflict with producers. */
-record QueueSubject(String share) implements Subject<Deque<Long>> {
+public record QueueSubject(String share) implements Subject<Deque<Long>> {
     @Override
     public Deque<Long> empty() {
         return new ArrayDeque<>();
@@ -30,7 +30,9 @@ record QueueSubject(String share) implements Subject<Deque<Long>> {
             case 0 ->
                 new Operation<>(this, "peek", (tx, handle) -> queue(handle).peek(tx), Deque::peek);
             case 1 -> readAll();
-            case 2, 3, 4, 5 ->
+            case 2 ->
+                new Operation<>(this, "take", (tx, handle) -> queue(handle).take(tx), Deque::poll);
+            case 3, 4, 5 ->
                 new Operation<>(this, "poll", (tx, handle) -> queue(handle).poll(tx), Deque::poll);
             default ->
                 Operation.blind(

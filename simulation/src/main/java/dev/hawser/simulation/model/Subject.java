@@ -34,6 +34,7 @@ public interface Subject<S> {
                 new CounterSubject(share, "total", Long.MIN_VALUE, Long.MAX_VALUE),
                 new CounterSubject(share, "stock", 0, 10),
                 new QueueSubject(share),
-                new ListSubject(share));
+                new ListSubject(share),
+                new BlobSubject(share));
     }
 }

@@ -5,14 +5,10 @@ import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
-import dev.hawser.UnavailableException;
-import dev.hawser.checker.history.Event;
-import dev.hawser.checker.history.Read;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.world.Dice;
-import dev.hawser.simulation.world.Violation;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -139,28 +135,8 @@ public final class Application {
     }
 
     private void open(List<String> shares) {
-        long askedNanos = audit.nowNanos();
-        audit.note(() -> client + " opens " + shares);
         opening.addAll(shares);
-        client.when(client.open(shares), (handles, failure) -> {
-            audit.note(() -> client + " has opened " + shares + (failure == null ? "" : " in vain: " + failure));
-            shares.forEach(opening::remove);
-            if (failure == null) {
-                checkJoinedFresh(shares, askedNanos);
-            } else if (!(failure instanceof UnavailableException)) {
-                throw new Violation(client + " could not open " + shares, failure);
-            }
-        });
-    }
-
-    /** A share joins with every commit that was confirmed before it was asked for, which is a claim about its age. */
-    private void checkJoinedFresh(List<String> shares, long askedNanos) {
-        long takenNanos = audit.nowNanos();
-        Snapshot snapshot = client.hawser().snapshot();
-        List<Read> reads = audit.readLists(client, snapshot, audit.lists().all(shares));
-        long atNanos = audit.nowNanos();
-        audit.record(
-                new Event.Viewed(client.name(), takenNanos, atNanos, snapshot.time(), atNanos - askedNanos, reads));
+        audit.open(client, shares).whenComplete((handles, failure) -> shares.forEach(opening::remove));
     }
 
     /** Sends an id from the future, as a client with a bug might. It must move no clock, and it touches nothing audited. */

@@ -2,8 +2,10 @@ package dev.hawser.simulation.workload;
 
 import dev.hawser.InDoubtException;
 import dev.hawser.Outcome;
+import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
 import dev.hawser.checker.Checker;
 import dev.hawser.checker.Report;
 import dev.hawser.checker.history.Event;
@@ -19,6 +21,7 @@ import dev.hawser.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Everything that is done through it is recorded for both oracles. */
@@ -56,6 +59,27 @@ public final class Audit {
                 job.outcome() instanceof Outcome.Committed<?> committed && committed.inView(),
                 () -> "expected that " + job + " commits, but it ended as " + job.outcome());
         return job;
+    }
+
+    /** Opens shares. They must join with every commit that was confirmed by now, which is a claim about their age. */
+    public CompletableFuture<List<Share>> open(SimulatedClient client, List<String> shares) {
+        long askedNanos = nowNanos();
+        note(() -> client + " opens " + shares);
+        CompletableFuture<List<Share>> opened = client.open(shares);
+        client.when(opened, (handles, failure) -> {
+            note(() -> client + " has opened " + shares + (failure == null ? "" : " in vain: " + failure));
+            if (failure == null) {
+                long takenNanos = nowNanos();
+                Snapshot snapshot = client.hawser().snapshot();
+                List<Read> reads = readLists(client, snapshot, lists.all(shares));
+                long atNanos = nowNanos();
+                record(new Event.Viewed(
+                        client.name(), takenNanos, atNanos, snapshot.time(), atNanos - askedNanos, reads));
+            } else if (!(failure instanceof UnavailableException)) {
+                throw new Violation(client + " could not open " + shares, failure);
+            }
+        });
+        return opened;
     }
 
     /** Returns the transactions so far, oldest first. */
@@ -134,7 +158,7 @@ public final class Audit {
         cluster.timeline().note(line);
     }
 
-    long uniqueValue() {
+    public long uniqueValue() {
         return ++lastValue;
     }
 

@@ -19,14 +19,22 @@ import java.util.List;
  * @param burst the most transactions that a process starts at once
  */
 public record Mix(List<String> shares, List<Integer> kinds, double listShare, int width, int burst, long thinkMicros) {
+    /** The map is the richest subject, so it comes up twice as often. Blobs are costly, and rare. */
+    private static final List<Integer> COMMON_KINDS = List.of(0, 0, 1, 2, 3, 4);
+
+    private static final int BLOB_KIND = 5;
     private static final long RUSH_PERIOD_MICROS = Micros.ofMillis(700);
     private static final long RUSH_MICROS = Micros.ofMillis(25);
 
     public static Mix draw(Dice dice, List<String> shares) {
         int burst = dice.oneOf(1, 2, 4, 8);
+        List<Integer> kinds = dice.some(dice.between(1, 3), COMMON_KINDS);
+        if (dice.chance(0.05)) {
+            kinds.add(BLOB_KIND);
+        }
         return new Mix(
                 shares,
-                dice.some(dice.between(1, 3), List.of(0, 0, 1, 2, 3, 4)),
+                kinds,
                 dice.oneOf(10, 50, 50, 90) / 100.0,
                 dice.oneOf(2, 2, 3, 5),
                 burst,

@@ -48,6 +48,7 @@ final class Watch implements Watcher {
         audit.record(new Event.Delivered(
                 client.name(), audit.nowNanos(), number, snapshot.time(), changes.isCatchUp(), shares, commits, reads));
         checkChangesCover(reads, changed, snapshot);
+        checkTimesRise(changes, snapshot);
     }
 
     private void checkChangesCover(List<Read> reads, List<ListId> changed, Snapshot snapshot) {
@@ -61,6 +62,15 @@ final class Watch implements Watcher {
             lengths.put(read.list(), length);
         }
         lastLengths = lengths;
+    }
+
+    private void checkTimesRise(Changes changes, Snapshot snapshot) {
+        List<Long> times = new ArrayList<>();
+        changes.commits().forEach(commit -> times.add(commit.time()));
+        times.add(snapshot.time());
+        Violation.require(
+                times.equals(times.stream().sorted().toList()),
+                () -> client + "'s watcher was given commits and a snapshot at the times " + times);
     }
 
     private List<ListId> listsChangedBy(ChangeSet changes, List<String> shares) {
