@@ -107,6 +107,26 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
+    void aBusyProcessStillSeesThatItsOwnCommitHasOvertakenARun() {
+        for (int i = 0; i < 100; i++) {
+            String key = "key" + i;
+            client.runAsync(tx -> write(tx, "berth", key, "x"));
+        }
+        gateway.takeAll(ToGateway.Submit.class);
+        rewriteSlot("1");
+        Attempt first = submitted();
+
+        // The commit arrives after the second body has run, and before the loop has seen that run.
+        rewriteSlot("2");
+        loop.execute(() -> gateway.send(
+                new ToProcess.Committed(first.id(), 1, 101),
+                entry(YARD, 101, first.id(), put("slot", "full1")),
+                end(101)));
+
+        assertThat(submitted().snapshot()).isEqualTo(101);
+    }
+
+    @Test
     void theLeaseCoversASlowBodyAndDoublesWhenATurnIsLost() {
         client.runAsync(tx -> {
             write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");

@@ -164,6 +164,8 @@ public final class Bodies {
 
         private Run seal(Draft draft, @Nullable Object value) {
             var submission = new Submission(draft, call.id, call.nextAttempt, call.rank, ids.heardThrough(call.id));
+            // Looked at here, so that a busy loop need not.
+            draft.overwrittenIn(views.latest());
             return new Run.Ready(draft, submission, value);
         }
     }

@@ -42,6 +42,7 @@ public final class Calls {
     private final Alarm sweeper;
     private final Sender sender;
     private final Lines lines = new Lines(this::onAtFrontOfLine);
+    private final Doom doom = new Doom();
     private final ViewWaits viewWaits = new ViewWaits();
 
     /** In order of arrival, and so of {@link Call#earliestTime}. */
@@ -83,6 +84,7 @@ public final class Calls {
         }
         enter(call, Stage.COMMITTED);
         call.commitTime = committed.time();
+        doom.onCommitted(call);
         call.tellDurable();
         if (ViewWaits.holds(views.latest(), call)) {
             end(call, call.committed(true));
@@ -223,7 +225,7 @@ public final class Calls {
             return;
         }
         Spot busy = lines.obstacleOf(call);
-        Spot lostOn = busy != null ? busy : draft.overwrittenIn(views.latest());
+        Spot lostOn = busy != null ? busy : doom.overwrittenRead(call, views.latest(), byId.size());
         if (lostOn != null && busy == null && mayHaveLostToOwnCommit(call, lostOn)) {
             call.contested = lostOn;
             runAgain(call);

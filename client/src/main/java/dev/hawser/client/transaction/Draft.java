@@ -30,6 +30,7 @@ final class Draft implements RawTransaction {
     private final Views views;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
     private boolean over;
+    private boolean knownOverwritten;
 
     /** Recorded as well as thrown, so that a body which swallows the signal still cannot commit. */
     private @Nullable Stop stop;
@@ -113,12 +114,18 @@ final class Draft implements RawTransaction {
             if (copy != null && !copy.equals(touch.unchangedIn)) {
                 Key key = touch.writer.firstChangedRead(copy);
                 if (key != null) {
+                    knownOverwritten = true;
                     return new Spot(touch.share, key);
                 }
                 touch.unchangedIn = copy;
             }
         }
         return null;
+    }
+
+    /** Tells whether {@link #overwrittenIn} has ever found a key. */
+    boolean isKnownOverwritten() {
+        return knownOverwritten;
     }
 
     private Touch touch(String share) {

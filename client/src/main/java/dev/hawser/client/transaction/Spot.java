@@ -13,7 +13,12 @@ final class Spot {
     Spot(ShareHandle share, Key key) {
         this.share = share;
         this.key = key;
-        hash = key.hashCode() + 0x9E3779B9 * share.id();
+        // A key's own hash multiplies by 31, under which numbered keys collide.
+        long mixed = share.id();
+        for (byte next : key.bytes()) {
+            mixed = (mixed + next) * 0x9E3779B97F4A7C15L;
+        }
+        hash = (int) (mixed >>> 32);
     }
 
     @Override

@@ -35,6 +35,8 @@ final class Submission {
     final List<Spot> onlyRead = new ArrayList<>(0);
     final List<Spot> onlyWritten = new ArrayList<>(0);
 
+    boolean readsRanges;
+
     /** Seals a draft, or throws {@link Unsendable}. */
     Submission(Draft draft, TxId id, int number, long rank, long heardThrough) {
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
@@ -93,6 +95,7 @@ final class Submission {
             }
         }
         for (Span read : part.reads()) {
+            readsRanges |= !(read instanceof Key);
             if (read instanceof Key key && touch.writer.writesTo(key).isEmpty()) {
                 onlyRead.add(new Spot(touch.share, key));
             }
