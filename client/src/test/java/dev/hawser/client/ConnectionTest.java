@@ -102,10 +102,23 @@ class ConnectionTest extends ClientStory {
         client.runAsync(tx -> write(tx, "berth", "slot", "x"));
         submitted();
 
-        loop.passMillis(2_000);
+        loop.passMillis(1_750);
+        assertThat(gateway.dialled).hasSize(1);
+        loop.passMillis(2_500);
         assertThat(gateway.dialled).hasSize(2);
-        loop.passMillis(30_000);
-        assertThat(gateway.dialled).hasSizeBetween(4, 6);
+        loop.passMillis(60_000);
+        assertThat(gateway.dialled).hasSizeBetween(4, 5);
+    }
+
+    @Test
+    void sharesThatComeAndGoUnderOverloadDoNotMakeTheProcessHop() {
+        for (int i = 0; i < 20; i++) {
+            gateway.unavailable = List.of(YARD);
+            loop.passMillis(5_000);
+            gateway.unavailable = List.of();
+            loop.passMillis(1_000);
+        }
+        assertThat(gateway.dialled).hasSize(2);
     }
 
     @Test

@@ -31,8 +31,7 @@ public final class Connection {
     private static final long TICK_MICROS = Micros.ofMillis(250);
     private static final int SETTLED_TICKS = 4;
     private static final int MAX_WELCOME_TICKS = 12;
-    private static final int FIRST_MOVE_TICKS = 4;
-    private static final int MAX_MOVE_TICKS = 120;
+    private static final long LOG_GAP_MICROS = Micros.ofSeconds(60);
     private static final long FIRST_REDIAL_MICROS = Micros.ofMillis(40);
     private static final long MAX_REDIAL_MICROS = Micros.ofSeconds(1);
 
@@ -42,6 +41,7 @@ public final class Connection {
     private final ClientSettings settings;
     private final Tokens tokens;
     private final Probes probes = new Probes();
+    private final Moves moves = new Moves();
     private final Alarm redial;
     private @Nullable AddressBook addresses;
     private @Nullable Timer ticker;
@@ -49,8 +49,7 @@ public final class Connection {
     private long cluster;
     private int failedSessions;
     private int silentTicks = DISCONNECTED_TICKS;
-    private int degradedTicks;
-    private int moveAfterTicks = FIRST_MOVE_TICKS;
+    private long quietUntilMicros = Long.MIN_VALUE;
     private Set<Integer> unavailable = Set.of();
     private volatile ConnectionState state = ConnectionState.DISCONNECTED;
     private volatile Problem trouble;
@@ -161,17 +160,15 @@ public final class Connection {
     private void tend(Session current) {
         current.renew(tokens.current());
         send(new ToGateway.Probe(probes.next(loop.nowMicros())));
-        if (current.ageTicks() < SETTLED_TICKS && unavailable.isEmpty()) {
-            return;
+        if (current.ageTicks() >= SETTLED_TICKS) {
+            failedSessions = 0;
         }
-        failedSessions = 0;
         if (unavailable.isEmpty()) {
-            addresses().restartPass();
-            moveAfterTicks = FIRST_MOVE_TICKS;
-            degradedTicks = 0;
-        } else if (++degradedTicks >= moveAfterTicks && addresses().size() > 1) {
-            // The gateway may be the one that is cut off. If it is the group, moving is useless, so it gets rarer.
-            moveAfterTicks = Math.min(2 * moveAfterTicks, MAX_MOVE_TICKS);
+            moves.onHealthyTick();
+            if (current.ageTicks() >= SETTLED_TICKS) {
+                addresses().restartPass();
+            }
+        } else if (addresses().size() > 1 && moves.onDegradedTick(loop.random())) {
             abandon(current, "it cannot reach some of the open shares");
         }
     }
@@ -200,7 +197,6 @@ public final class Connection {
         if (settings.learnsGateways()) {
             addresses().learn(welcome.gateways());
         }
-        degradedTicks = 0;
         send(new ToGateway.Probe(probes.next(loop.nowMicros())));
         updateState();
         listener.onWelcome(welcome);
@@ -228,8 +224,9 @@ public final class Connection {
     }
 
     private void abandon(Session lost, Problem problem) {
-        if (lost.isWelcomed()) {
-            LOG.info("Reconnecting. {}", problem.text());
+        if (lost.isWelcomed() && loop.nowMicros() >= quietUntilMicros) {
+            quietUntilMicros = loop.nowMicros() + LOG_GAP_MICROS;
+            LOG.info("Reconnecting, which is logged at most once a minute. {}", problem.text());
         }
         lost.close();
         session = null;
