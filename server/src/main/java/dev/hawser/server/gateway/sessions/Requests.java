@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -106,7 +105,7 @@ final class Requests {
     }
 
     private void resolve(Resolve resolve, int bytes) {
-        ByteReader.require(!services.routes().isImpossible(resolve.id().birth()), "an id is born far in the future");
+        // A birth from the future is left to the directory, which waits: this server may only be late to hear the time.
         Identity identity = caller.identity();
         Problem forbidden = resolve.id().owner() == identity.owner() || identity.isAdmin()
                 ? null

@@ -107,14 +107,20 @@ final class VoteExchange {
         if (now - tally.askedAtMicros >= (prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : ASK_PERIOD_MICROS)) {
             ask(prepared, tally);
         }
-        // By cluster time, so that the wait does not begin again under each new leader.
-        long undecidedMicros = context.clock().now() - prepared.proposal();
-        if (!prepared.isParked()
-                && !tally.parking
-                && undecidedMicros >= context.settings().parkAfterMicros()) {
+        if (!prepared.isParked() && !tally.parking && isOverdue(prepared, tally, now)) {
             tally.parking = true;
             batcher.log(new Command.Park(prepared.id()), unused -> {});
         }
+    }
+
+    /**
+     * Goes by cluster time, so that the wait does not begin again under each new leader. That can leap, so this leader
+     * must also have given the others one chance to answer.
+     */
+    private boolean isOverdue(Prepared prepared, Tally tally, long now) {
+        long parkAfterMicros = context.settings().parkAfterMicros();
+        return context.clock().now() - prepared.proposal() >= parkAfterMicros
+                && now - tally.startedAtMicros >= Math.min(parkAfterMicros, ASK_PERIOD_MICROS);
     }
 
     private long patienceMicros(AttemptId attempt, Tally tally) {
