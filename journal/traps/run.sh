@@ -29,6 +29,12 @@ plant() {
   (cd "$scratch/src" && javac -proc:none -nowarn -cp "$scratch/lib/*" -d "$scratch/classes" $files)
 }
 
+simulate() {
+  local classes=$1
+  shift
+  java -XX:+UseParallelGC -cp "$classes$scratch/lib/*" dev.hawser.cli.HawserCommand simulate "$@"
+}
+
 status=0
 for patch in "$@"; do
   name=$(basename "$patch" .patch)
@@ -37,12 +43,19 @@ for patch in "$@"; do
     status=1
     continue
   fi
-  output=$(java -XX:+UseParallelGC -cp "$scratch/classes:$scratch/lib/*" dev.hawser.cli.HawserCommand simulate \
-    --seeds "${SEEDS:-5000}" --max-failures 1 ${THREADS:+--threads "$THREADS"}) || true
-  # Of the seeds that were running when the first failed, the lowest failure is the one to report.
-  caught=$(awk '/^seed .* FAILED/ { if (!best || $2 < best) { best = $2; line = $0; getline more
-    if (line ~ /anomalies$/) line = "seed " best ": " more } } END { print line }' <<<"$output")
-  echo "$name | ${caught:-SURVIVED}" | cut -c1-260
-  [[ -n $caught ]] || status=1
+  output=$(simulate "$scratch/classes:" --seeds "${SEEDS:-5000}" --max-failures 1 ${THREADS:+--threads "$THREADS"}) || true
+  # Several seeds are running when the first fails, and the lowest failure is the one to report.
+  seed=$(awk '/^seed .* FAILED/ { print $2 }' <<<"$output" | sort -n | head -n 1)
+  if [[ -z $seed ]]; then
+    echo "$name | SURVIVED"
+    status=1
+  elif ! simulate "" --from "$seed" --seeds 1 >/dev/null; then
+    echo "$name | seed $seed FAILS WITHOUT THE TRAP TOO"
+    status=1
+  else
+    # The checker's verdicts name their first anomaly on the next line.
+    echo "$name | $(awk -v seed="$seed" '$1 == "seed" && $2 == seed { if (/anomalies$/) getline; print }' <<<"$output" |
+      sed "s/^seed .* FAILED at [0-9.]* s: //; s/^/seed $seed | /" | cut -c1-200)"
+  fi
 done
 exit $status

@@ -67,7 +67,7 @@ public final class Footrace {
         }
         Runnable mend = !onlyReads || dice.chance(0.5) ? loseBallotsTo(stage.groupOf(quiet)) : () -> {};
 
-        for (int i = 0; i < BUSY_COMMITS; i++) {
+        for (int left = dice.oneOf(0, BUSY_COMMITS); left > 0; left--) {
             audit.start(leader, Plan.appending(List.of(audit.lists().fresh(busy))), UNTIL_DURABLE);
         }
         Plan first = new Plan(onlyReads ? prize : List.of(), appends, overList ? List.of() : operationOn(subject));
