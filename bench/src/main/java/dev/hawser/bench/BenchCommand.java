@@ -112,7 +112,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (remote.addresses == null) {
             log.onNews("Starting a local cluster");
             try (LocalCluster cluster = local.start()) {
-                var part = new Part(plan, settings, Access.plain(cluster.addresses()), cluster.servers(), log);
+                var part = new Part(plan, settings, Access.to(cluster), cluster.servers(), log);
                 return report.publish(List.of(part.run()), out);
             }
         }

@@ -64,7 +64,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static Report runPort(Plan plan, LocalCluster cluster, Narrator narrator) {
         var settings = new PartSettings(
                 0, ThreadLocalRandom.current().nextLong(), plan.workload().processes(), MODEST_JVM);
-        var part = new Part(plan, settings, Access.plain(cluster.addresses()), cluster.servers(), narrator);
+        var part = new Part(plan, settings, Access.to(cluster), cluster.servers(), narrator);
         return new Report(PartResult.merge(List.of(part.run())));
     }
 }

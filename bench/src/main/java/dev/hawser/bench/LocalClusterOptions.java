@@ -24,6 +24,9 @@ final class LocalClusterOptions {
     @Option(names = "--groups", paramLabel = "N", description = "Groups. Default: two for each server.")
     private @Nullable Integer groups;
 
+    @Option(names = "--secure", description = "Use TLS and tokens, with trial certificates.")
+    private boolean secure;
+
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every server. Repeatable.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
@@ -44,6 +47,9 @@ final class LocalClusterOptions {
         }
         if (groups != null) {
             plan.groups(groups);
+        }
+        if (secure) {
+            plan.secured();
         }
         settings.forEach(plan::setting);
         return folder == null ? LocalCluster.start(plan) : LocalCluster.start(folder, plan);

@@ -2,6 +2,7 @@ package dev.hawser.bench.plan;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
+import dev.hawser.launch.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,8 +24,16 @@ public record Access(
     /** Thousands of processes may be connecting at once, on machines that are busy starting them. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
 
-    public static Access plain(String addresses) {
-        return new Access(addresses, false, null, null);
+    /** Returns the way into a cluster that the run has started, with all rights if it is secured. */
+    public static Access to(LocalCluster cluster) {
+        return cluster.folder()
+                .security()
+                .map(security -> new Access(
+                        cluster.addresses(),
+                        true,
+                        security.authority().toString(),
+                        security.adminTokenFile().toString()))
+                .orElseGet(() -> new Access(cluster.addresses(), false, null, null));
     }
 
     public Access through(String otherAddresses) {
