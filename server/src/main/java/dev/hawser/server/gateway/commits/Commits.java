@@ -175,10 +175,12 @@ public final class Commits {
     private void commit(InFlight flight) {
         forget(flight);
         counts.committed++;
-        flight.from.caller().send(new Committed(flight.id.id(), flight.id.number(), flight.tally.time()));
+        var verdict = new Committed(flight.id.id(), flight.id.number(), flight.tally.time());
         // A read-only attempt commits at its snapshot, a time that is the process's own and must go no further.
         if (flight.writes) {
-            flight.from.caller().hurry(flight.tally.time());
+            flight.from.caller().confirm(verdict);
+        } else {
+            flight.from.caller().send(verdict);
         }
     }
 

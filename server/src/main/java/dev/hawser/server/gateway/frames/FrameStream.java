@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.server.gateway.hub.Alarm;
 import dev.hawser.server.gateway.lane.Counts;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class FrameStream {
     /** With nothing else to say, a frame still moves the view this often. */
     private static final long QUIET_MICROS = Micros.ofMillis(300);
+
+    /** A process that has taken a turn keeps the full beat this long, since a stale view would make it lose again. */
+    private static final long CONTENDER_MICROS = Micros.ofSeconds(5);
 
     private static final long FIRST_JOIN_CHECK_MICROS = 500;
     private static final Timer NO_TIMER = () -> {};
@@ -42,6 +46,7 @@ public final class FrameStream {
     private long view;
 
     private long lastFrameAtMicros;
+    private long contendsUntilMicros = Long.MIN_VALUE;
 
     /** The lowest and the highest time that the process waits for. */
     private long hurryFrom = Alarm.NEVER;
@@ -126,7 +131,21 @@ public final class FrameStream {
         return open.size() == 0 ? 0 : Math.max(0, open.closed() - view);
     }
 
-    /** See {@link dev.hawser.server.gateway.lane.Caller#hurry}. */
+    /** See {@link dev.hawser.server.gateway.lane.Caller#confirm}. */
+    public void confirm(ToProcess.Committed commit) {
+        if (hurryFrom <= commit.time()) {
+            // An earlier commit's frame is about to leave, and a busy process would otherwise cost two packets for
+            // each.
+            outlet.sendWithNext(commit);
+            hurryTo = Math.max(hurryTo, commit.time());
+            open.want(routes, hurryTo);
+        } else {
+            outlet.send(commit);
+            hurry(commit.time());
+        }
+    }
+
+    /** Sends a frame that reaches the time as soon as there can be one. The time must be a server's. */
     public void hurry(long time) {
         if (time > view) {
             hurryFrom = Math.min(hurryFrom, time);
@@ -137,6 +156,7 @@ public final class FrameStream {
 
     /** See {@link dev.hawser.server.gateway.lane.Caller#afterFrame}. */
     public Timer afterFrame(long time, Runnable task) {
+        contendsUntilMicros = routes.loop().nowMicros() + CONTENDER_MICROS;
         if (time <= view) {
             task.run();
             return NO_TIMER;
@@ -172,7 +192,19 @@ public final class FrameStream {
         if (!joins.isEmpty()) {
             joins.failHopeless();
         }
-        advance(true);
+        outlet.release();
+        if (!canSkipBeat()) {
+            advance(true);
+        }
+    }
+
+    private boolean canSkipBeat() {
+        long now = routes.loop().nowMicros();
+        int beats = now < contendsUntilMicros ? 1 : pacer.beatsPerFrame();
+        // A hurried frame stands in for the beat that follows it closely.
+        return joins.isEmpty()
+                && underWay == null
+                && now - lastFrameAtMicros < beats * pacer.beatMicros() - pacer.beatMicros() * 3 / 4;
     }
 
     private void advance(boolean onBeat) {

@@ -24,12 +24,14 @@ public final class Pacer {
     private static final long SLOT_MICROS = Micros.ofMillis(2);
 
     private static final int MAX_SLOTS = 32;
+    private static final int CROWDED_FRAMES_PER_SECOND = 5_000;
 
     private final Loop loop;
     private final long beatMicros;
     private final List<Slot> slots = new ArrayList<>();
     private final Map<Integer, GroupWaits> waitsByGroup = new HashMap<>();
     private final Deque<Runnable> bulkSteps = new ArrayDeque<>();
+    private int sessions;
 
     public Pacer(Loop loop, long beatMicros) {
         this.loop = loop;
@@ -44,11 +46,17 @@ public final class Pacer {
         return beatMicros;
     }
 
+    /** Returns how many beats a process that only watches should wait for a frame. Packets are a lane's main cost. */
+    int beatsPerFrame() {
+        return sessions * Micros.ofSeconds(1) / beatMicros > CROWDED_FRAMES_PER_SECOND ? 2 : 1;
+    }
+
     /** Runs the task once in every beat, until the result is cancelled. */
     Timer onBeat(Runnable task) {
         Slot slot = Collections.min(slots, Comparator.comparingInt(Slot::size));
         slot.add(task);
-        return () -> slot.tasks.remove(task);
+        sessions++;
+        return () -> sessions -= slot.tasks.remove(task) ? 1 : 0;
     }
 
     Timer whenClosed(GroupProgress group, long time, Runnable task) {

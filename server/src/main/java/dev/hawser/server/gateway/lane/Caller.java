@@ -16,10 +16,10 @@ public interface Caller {
     /** Sends the message with whatever else this turn of the loop has for the process. A closed session drops it. */
     void send(ToProcess message);
 
-    /** Sends a frame that reaches the time as soon as there can be one. The time must be a server's. */
-    void hurry(long time);
+    /** Tells of a commit, and sends a frame that holds it as soon as there can be one. The time must be a server's. */
+    void confirm(ToProcess.Committed commit);
 
-    /** Like {@link #hurry}, and runs the task right after that frame, or within this call if it has been sent. */
+    /** Hurries a frame that reaches the time, and runs the task right after it, or within this call if it has been sent. */
     Timer afterFrame(long time, Runnable task);
 
     boolean isClosed();

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class Outlet {
     private static final int FIRST_BYTES = 256;
     private static final int FULL_PACKET_BYTES = 1 << 20;
+    private static final int WORTH_A_PACKET_BYTES = 1024;
     private static final int MAX_BYTES_WHILE_CONGESTED = 256 << 10;
 
     private final Loop loop;
     private final Link link;
     private final Counts counts;
     private final Runnable beforeFlush;
+
     private final Runnable postedFlush = this::runPostedFlush;
     private @Nullable ByteWriter pending;
     private boolean flushPosted;
@@ -62,11 +64,29 @@ public final class Outlet {
         return bytesHandedOver + (pending == null ? 0 : pending.size());
     }
 
+    /** Adds the message to whatever is sent next, without causing a packet of its own. */
+    public void sendWithNext(ToProcess message) {
+        if (pending == null) {
+            pending = new ByteWriter(FIRST_BYTES);
+        }
+        message.write(pending);
+        if (pending.size() >= WORTH_A_PACKET_BYTES) {
+            flushSoon();
+        }
+    }
+
+    /** Sends what has been waiting for company. */
+    public void release() {
+        if (pending != null) {
+            flushSoon();
+        }
+    }
+
     private ByteWriter writer(int expectedBytes) {
         if (pending == null) {
             pending = new ByteWriter(expectedBytes);
-            flushSoon();
         }
+        flushSoon();
         return pending;
     }
 

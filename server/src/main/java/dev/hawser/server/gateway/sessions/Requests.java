@@ -113,7 +113,7 @@ final class Requests {
         if (admit(resolve.request(), bytes, forbidden)) {
             services.resolver().resolve(resolve.id(), answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(resolve.request(), outcome.resolution(), outcome.time()));
-                caller.hurry(outcome.time());
+                frames.hurry(outcome.time());
             }));
         }
     }

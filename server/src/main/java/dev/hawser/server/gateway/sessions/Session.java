@@ -164,8 +164,8 @@ final class Session implements Caller {
     }
 
     @Override
-    public void hurry(long time) {
-        frames.hurry(time);
+    public void confirm(ToProcess.Committed commit) {
+        frames.confirm(commit);
     }
 
     @Override

@@ -10,10 +10,12 @@ import dev.hawser.server.store.state.Command;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,18 +37,26 @@ final class Batcher {
     /** A command, or with none, only the wish to hear when a later batch has been applied. */
     private record Item(@Nullable Command command, Callback callback) {}
 
+    /** A commit that is decided, at a time that the stamps have not reached. */
+    private record Due(long time, Item item) {}
+
     private final GroupContext context;
     private final Replica replica;
+    private final Lag lag;
+    private final PriorityQueue<Due> early = new PriorityQueue<>(Comparator.comparingLong(Due::time));
     private final Deque<Item> queued = new ArrayDeque<>();
     private final List<Item> inFlightItems = new ArrayList<>();
     private @Nullable Batch inFlight;
     private long proposedClock;
+    private long wantedClock;
+    private boolean catchUpScheduled;
     private boolean hurried;
     private boolean proposalPosted;
     private boolean lingering;
     private boolean stopped;
 
-    Batcher(GroupContext context, Replica replica) {
+    Batcher(GroupContext context, Replica replica, Lag lag) {
+        this.lag = lag;
         this.context = context;
         this.replica = replica;
     }
@@ -63,6 +73,16 @@ final class Batcher {
     void log(Command command, Callback callback) {
         queued.add(new Item(command, callback));
         hurry();
+    }
+
+    /** Logs a commit once the stamps have reached its time, so that it does not drag them forward. */
+    void logAt(long time, Command command, Callback callback) {
+        if (lag.micros() == 0) {
+            log(command, callback);
+        } else {
+            early.add(new Due(time, new Item(command, callback)));
+            catchUp();
+        }
     }
 
     /** Logs the command with the next batch, but does not start one that a more urgent command would have to wait for. */
@@ -87,10 +107,9 @@ final class Batcher {
 
     /** Makes sure that a batch stamped with the time, or a later one, is on its way. */
     void reach(long time) {
-        if (time > proposedClock) {
-            context.clock().witness(time);
-            hurry();
-        }
+        context.clock().witness(time);
+        wantedClock = Math.max(wantedClock, time);
+        catchUp();
     }
 
     /** Returns the attempts that are queued or in flight. */
@@ -128,6 +147,33 @@ final class Batcher {
         stopped = true;
     }
 
+    /** Starts a batch if its stamp would reach a time that something waits for, or else looks again when it would. */
+    private void catchUp() {
+        long due = wantedClock > proposedClock ? wantedClock : Long.MAX_VALUE;
+        if (!early.isEmpty()) {
+            due = Math.min(due, early.element().time());
+        }
+        if (due == Long.MAX_VALUE) {
+            return;
+        }
+        long waitMicros = due - stamp();
+        if (waitMicros <= 0) {
+            hurry();
+        } else if (!catchUpScheduled) {
+            catchUpScheduled = true;
+            context.loop().schedule(Math.min(waitMicros, LINGER_MICROS), () -> {
+                catchUpScheduled = false;
+                if (!stopped) {
+                    catchUp();
+                }
+            });
+        }
+    }
+
+    private long stamp() {
+        return Math.max(proposedClock, context.clock().now() - lag.micros());
+    }
+
     private void hurry() {
         hurried = true;
         if (inFlight == null && !proposalPosted) {
@@ -141,8 +187,11 @@ final class Batcher {
         if (stopped) {
             return;
         }
-        proposedClock = context.clock().now();
-        var batch = new Batch(proposedClock, 0, new ArrayList<>());
+        proposedClock = stamp();
+        while (!early.isEmpty() && early.element().time() <= proposedClock) {
+            queued.add(early.remove().item());
+        }
+        var batch = new Batch(proposedClock, context.clock().now(), new ArrayList<>());
         ByteWriter out = Batch.header(batch.clock(), batch.earliestProposal());
         while (!queued.isEmpty() && out.size() < FULL_BATCH_BYTES) {
             Item item = queued.remove();
@@ -155,5 +204,6 @@ final class Batcher {
         hurried = !queued.isEmpty();
         inFlight = batch;
         replica.propose(out.toArray());
+        catchUp();
     }
 }

@@ -39,6 +39,7 @@ public final class Leader {
     private final GroupContext context;
     private final GroupState state;
     private final int term;
+    private final Lag lag;
     private final Batcher batcher;
     private final VoteExchange exchange;
     private final Turns turns;
@@ -59,8 +60,9 @@ public final class Leader {
         this.context = context;
         this.state = state;
         this.term = term;
-        batcher = new Batcher(context, replica);
-        exchange = new VoteExchange(context, state, batcher);
+        lag = new Lag(context.loop());
+        batcher = new Batcher(context, replica, lag);
+        exchange = new VoteExchange(context, state, batcher, lag);
         turns = new Turns(state, new TurnsHost());
         admission = new Admission(context, state, batcher, turns, exchange, hotObjects);
         feeds = new Feeds(context, state, tail);
@@ -224,6 +226,11 @@ public final class Leader {
         @Override
         public Iterable<Command.Validate> admitted() {
             return batcher.admitted();
+        }
+
+        @Override
+        public void onLongQueue() {
+            lag.onLongQueue();
         }
 
         @Override

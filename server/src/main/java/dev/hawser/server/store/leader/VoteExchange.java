@@ -32,10 +32,12 @@ final class VoteExchange {
     private final GroupContext context;
     private final GroupState state;
     private final Batcher batcher;
+    private final Lag lag;
     private final long leadingSinceMicros;
     private final Map<AttemptId, Tally> tallies = new LinkedHashMap<>();
 
-    VoteExchange(GroupContext context, GroupState state, Batcher batcher) {
+    VoteExchange(GroupContext context, GroupState state, Batcher batcher, Lag lag) {
+        this.lag = lag;
         this.context = context;
         this.state = state;
         this.batcher = batcher;
@@ -159,9 +161,16 @@ final class VoteExchange {
 
     private void decideIfReady(AttemptId attempt, Tally tally) {
         Prepared prepared = state.undecided().get(attempt);
-        Command decision = prepared == null || tally.closing ? null : tally.decision(prepared);
-        if (decision != null) {
-            tally.closing = true;
+        if (prepared == null || tally.closing) {
+            return;
+        }
+        Command decision = tally.decision(prepared);
+        tally.closing = decision != null;
+        if (decision instanceof Command.Commit commit) {
+            context.clock().witness(commit.time());
+            lag.onVotesIn(context.clock().now() - prepared.proposal());
+            batcher.logAt(commit.time(), commit, unused -> tallies.remove(attempt));
+        } else if (decision != null) {
             batcher.log(decision, unused -> tallies.remove(attempt));
         }
     }

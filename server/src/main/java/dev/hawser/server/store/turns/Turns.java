@@ -45,6 +45,9 @@ public final class Turns {
         Iterable<Command.Validate> admitted();
 
         void grant(Mailbox lane, ToGroup.QueueForTurn request, long time);
+
+        /** Hears that a ticket waits behind one that is itself waiting. */
+        default void onLongQueue() {}
     }
 
     private final GroupState state;
@@ -178,7 +181,12 @@ public final class Turns {
             });
         }
         Optional<Ticket> youngest = older.stream().reduce((a, b) -> a.isOlderThan(b) ? b : a);
-        youngest.ifPresent(ahead -> ahead.behind.add(ticket));
+        youngest.ifPresent(ahead -> {
+            ahead.behind.add(ticket);
+            if (!ahead.granted && !atFront.contains(ahead)) {
+                host.onLongQueue();
+            }
+        });
         return youngest.isPresent();
     }
 
