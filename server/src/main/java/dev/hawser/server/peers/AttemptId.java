@@ -6,7 +6,13 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.objects.TxId;
 
 /** Names one attempt. Votes are matched by this and never by the id alone, or two attempts could pair up. */
-public record AttemptId(TxId id, int number) {
+public record AttemptId(TxId id, int number) implements Comparable<AttemptId> {
+    @Override
+    public int compareTo(AttemptId other) {
+        int byId = id.compareTo(other.id);
+        return byId != 0 ? byId : Integer.compare(number, other.number);
+    }
+
     public static AttemptId of(Attempt attempt) {
         return new AttemptId(attempt.id(), attempt.number());
     }

@@ -13,7 +13,7 @@ import java.util.Deque;
  * folded in batches because each new base copies the nodes of the tree that it touches.
  */
 final class Folder {
-    private static final int CHANGES_PER_SLICE = 128;
+    private static final int CHANGES_PER_SLICE = 32;
 
     private final Loop loop;
     private final Deque<Fold> folds = new ArrayDeque<>();

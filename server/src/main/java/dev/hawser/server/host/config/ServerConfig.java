@@ -53,7 +53,9 @@ public record ServerConfig(
         List<String> roles = settings.choices("roles", List.of("store", "gateway"));
         String listen = settings.address("listen").orElse(DEFAULT_ADDRESS);
         int cores = Runtime.getRuntime().availableProcessors();
-        int defaultThreads = Math.max(1, Math.min(4, cores / 4));
+        // Replicas that share a thread wait for each other's batches. Lanes are fewer, as each sends its own packets.
+        int storeThreads = Math.max(1, Math.min(8, cores / 2));
+        int gatewayThreads = Math.max(1, Math.min(4, cores / 3));
         int maxConnections = settings.number("limits.connections", 1, 1_000_000, 20_000);
         var config = new ServerConfig(
                 settings.number("id", 1, MAX_ID, 1),
@@ -65,8 +67,8 @@ public record ServerConfig(
                 settings.text("zone").orElse(""),
                 settings.addressesById("seeds"),
                 settings.addressesById("routes"),
-                settings.number("threads.store", 1, MAX_THREADS, defaultThreads),
-                settings.number("threads.gateway", 1, MAX_THREADS, defaultThreads),
+                settings.number("threads.store", 1, MAX_THREADS, storeThreads),
+                settings.number("threads.gateway", 1, MAX_THREADS, gatewayThreads),
                 maxConnections,
                 settings.address("monitor.listen").orElse(null),
                 settings.choice("log.level", "info", List.of("error", "warn", "info", "debug", "trace")),

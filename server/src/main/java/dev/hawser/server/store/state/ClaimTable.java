@@ -8,6 +8,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Finds who holds claims on some keys. It serves both the marks of prepared attempts and the queues for turns. */
 public final class ClaimTable<H> {
     private final Map<Integer, OfShare<H>> shares = new HashMap<>();
+    private final Comparator<? super H> order;
+
+    /** Makes a table that keeps the holders of each key in the order, so that a long queue is never searched. */
+    public ClaimTable(Comparator<? super H> order) {
+        this.order = order;
+    }
 
     /** A claim and its holder. */
     public record Held<H>(Claim claim, H holder) {
@@ -37,13 +44,13 @@ public final class ClaimTable<H> {
             List<Held<H>> peers = claim.span() instanceof Key key
                     ? share.keys.computeIfAbsent(key, unused -> new ArrayList<>(2))
                     : share.ranges;
-            peers.add(new Held<>(claim, holder));
+            peers.add(countBefore(peers, holder), new Held<>(claim, holder));
         }
     }
 
     /** Removes all that the holder holds, given the claims that it was added with. */
     public void remove(List<Claim> claims, H holder) {
-        Predicate<Held<H>> theirs = held -> held.holder().equals(holder);
+
         for (Claim claim : claims) {
             OfShare<H> share = shares.get(claim.share());
             if (share == null) {
@@ -51,9 +58,9 @@ public final class ClaimTable<H> {
             }
             if (claim.span() instanceof Key key) {
                 share.keys.computeIfPresent(
-                        key, (unused, peers) -> peers.removeIf(theirs) && peers.isEmpty() ? null : peers);
+                        key, (unused, peers) -> without(peers, holder).isEmpty() ? null : peers);
             } else {
-                share.ranges.removeIf(theirs);
+                without(share.ranges, holder);
             }
             if (share.keys.isEmpty() && share.ranges.isEmpty()) {
                 shares.remove(claim.share());
@@ -97,6 +104,57 @@ public final class ClaimTable<H> {
             action.accept(held);
             return false;
         });
+    }
+
+    /** Returns, of the overlapping claims that pass the test, the one whose holder comes last before the given one. */
+    public @Nullable Held<H> findLastBefore(H limit, Claim claim, Predicate<Claim> test) {
+        OfShare<H> share = shares.get(claim.share());
+        if (share == null) {
+            return null;
+        }
+        Held<H> last = lastBefore(limit, share.ranges, held -> held.span().overlaps(claim.span()) && test.test(held));
+        for (List<Held<H>> peers : share.keysWithin(claim.span())) {
+            last = later(last, lastBefore(limit, peers, test));
+        }
+        return last;
+    }
+
+    /** Returns whichever has the later holder. */
+    public @Nullable Held<H> later(@Nullable Held<H> one, @Nullable Held<H> other) {
+        return one == null || (other != null && order.compare(other.holder(), one.holder()) > 0) ? other : one;
+    }
+
+    private @Nullable Held<H> lastBefore(H limit, List<Held<H>> peers, Predicate<Claim> test) {
+        for (int i = countBefore(peers, limit) - 1; i >= 0; i--) {
+            if (test.test(peers.get(i).claim())) {
+                return peers.get(i);
+            }
+        }
+        return null;
+    }
+
+    private List<Held<H>> without(List<Held<H>> peers, H holder) {
+        int from = countBefore(peers, holder);
+        int to = from;
+        while (to < peers.size() && peers.get(to).holder().equals(holder)) {
+            to++;
+        }
+        peers.subList(from, to).clear();
+        return peers;
+    }
+
+    private int countBefore(List<Held<H>> peers, H holder) {
+        int low = 0;
+        int high = peers.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (order.compare(peers.get(middle).holder(), holder) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private static final class OfShare<H> {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 
 /** An attempt on several groups that this one has voted yes on. It never expires: only a decision ends it. */
 public final class Prepared {
+    private final AttemptId id;
     private final List<Integer> groups;
     private final Attempt attempt;
     private final long proposal;
@@ -22,12 +23,13 @@ public final class Prepared {
         this.attempt = attempt;
         this.proposal = proposal;
         this.parked = parked;
+        id = AttemptId.of(attempt);
         claims = Claim.of(attempt);
         writes = !attempt.writesNothing();
     }
 
     public AttemptId id() {
-        return AttemptId.of(attempt);
+        return id;
     }
 
     public List<Integer> groups() {

@@ -4,6 +4,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The attempts that a group has prepared and not yet decided, and their marks. */
 public final class Undecided {
     private final Map<AttemptId, Prepared> attempts = new LinkedHashMap<>();
-    private final ClaimTable<Prepared> marks = new ClaimTable<>();
+    private final ClaimTable<Prepared> marks = new ClaimTable<>(Comparator.comparing(Prepared::id));
 
     public @Nullable Prepared get(AttemptId id) {
         return attempts.get(id);

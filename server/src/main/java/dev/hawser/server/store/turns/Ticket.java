@@ -1,7 +1,6 @@
 package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
@@ -9,33 +8,35 @@ import java.util.List;
 
 /** One transaction's place in the queues for the keys that it claims. */
 final class Ticket {
+    /** How far a ticket has got. */
+    enum Stage {
+        /** It waits for an older ticket. */
+        BEHIND,
+        /** It waits only for attempts to be decided. */
+        AT_FRONT,
+        GRANTED,
+        LEFT
+    }
+
     final ToGroup.QueueForTurn request;
+    final Seniority seniority;
+
     /** Younger tickets that need no second look until this one has left. */
     final List<Ticket> behind = new ArrayList<>();
 
+    Stage stage = Stage.BEHIND;
     Mailbox lane;
     long renewedAtMicros;
-    boolean left;
-    boolean granted;
     long grantedAtMicros;
 
     Ticket(ToGroup.QueueForTurn request, Mailbox lane, long nowMicros) {
         this.request = request;
         this.lane = lane;
+        seniority = new Seniority(request.rank(), request.id());
         renewedAtMicros = nowMicros;
     }
 
     List<Claim> claims() {
         return request.claims();
-    }
-
-    boolean isOlderThan(Ticket other) {
-        return isOlderThan(other.request.rank(), other.request.id());
-    }
-
-    /** Every group sees the same ranks and ids, and so the same order, which rules out deadlock. */
-    boolean isOlderThan(long rank, TxId id) {
-        int byId = request.id().compareTo(id);
-        return byId != 0 && (request.rank() != rank ? request.rank() < rank : byId < 0);
     }
 }

@@ -2,7 +2,6 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
@@ -13,14 +12,16 @@ import dev.hawser.server.store.state.ClaimTable;
 import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
-import java.util.ArrayList;
+import dev.hawser.server.store.state.Prepared;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A ticket waits behind the youngest older ticket that it conflicts with. With none, it is at the front, and is
  * granted once the attempts that could still spoil it have been decided. From the moment that it queues, it holds off
  * younger attempts, so that a wide transaction cannot be starved by a stream of narrow ones.
+ *
+ * <p>No step here searches a queue. One that did would slow the leader just when queues grow, and so make them grow more.
  */
 public final class Turns {
     private static final int MAX_TICKETS = 50_000;
@@ -46,15 +49,17 @@ public final class Turns {
 
         void grant(Mailbox lane, ToGroup.QueueForTurn request, long time);
 
-        /** Hears that a ticket waits behind one that is itself waiting. */
+        /** Hears that a ticket waits behind one that is itself waiting behind another. */
         default void onLongQueue() {}
     }
 
     private final GroupState state;
     private final Host host;
     private final Map<TxId, Ticket> tickets = new LinkedHashMap<>();
-    private final ClaimTable<Ticket> claims = new ClaimTable<>();
     private final Set<Ticket> atFront = new LinkedHashSet<>();
+    private final ClaimTable<Seniority> allClaims = new ClaimTable<>(Comparator.naturalOrder());
+    private final ClaimTable<Seniority> frontClaims = new ClaimTable<>(Comparator.naturalOrder());
+    private final ClaimTable<Seniority> grantedClaims = new ClaimTable<>(Comparator.naturalOrder());
 
     public Turns(GroupState state, Host host) {
         this.state = state;
@@ -76,7 +81,7 @@ public final class Turns {
         }
         var ticket = new Ticket(request, lane, host.nowMicros());
         tickets.put(request.id(), ticket);
-        claims.add(ticket.claims(), ticket);
+        allClaims.add(ticket.claims(), ticket.seniority);
         takePlace(ticket);
         return true;
     }
@@ -88,11 +93,10 @@ public final class Turns {
             return;
         }
         tickets.remove(id);
-        claims.remove(ticket.claims(), ticket);
-        atFront.remove(ticket);
-        ticket.left = true;
+        allClaims.remove(ticket.claims(), ticket.seniority);
+        moveTo(Ticket.Stage.LEFT, ticket);
         for (Ticket next : ticket.behind) {
-            if (!next.left) {
+            if (next.stage == Ticket.Stage.BEHIND) {
                 takePlace(next);
             }
         }
@@ -109,28 +113,28 @@ public final class Turns {
 
     /** Tells cheaply whether anybody queues in a share that the attempt touches. */
     public boolean concern(Attempt attempt) {
-        return claims.concerns(attempt);
+        return allClaims.concerns(attempt);
     }
 
     /** Returns the older turn that the attempt must give way to, or null. */
     public @Nullable Obstacle holdOff(Attempt attempt, boolean leavesMarks) {
         Ticket own = tickets.get(attempt.id());
-        boolean hasTurn = own != null && own.granted;
-        Obstacle obstacle = null;
+        ClaimTable<Seniority> rivals = own != null && own.stage == Ticket.Stage.GRANTED ? grantedClaims : allClaims;
+        var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
+        Obstacle spoiled = null;
+        boolean doomed = false;
         for (Claim claim : Claim.of(attempt)) {
-            ClaimTable.Held<Ticket> older = claims.find(
-                    claim,
-                    held -> spoils(claim, leavesMarks, held.claim())
-                            && (held.holder().granted || !hasTurn)
-                            && held.holder().isOlderThan(attempt.rank(), attempt.id()));
-            if (older != null && claim.mode() == Claim.Mode.READ) {
-                // The older transaction will overwrite this read, so waiting for it is useless.
-                return Obstacle.lasting(Denial.Reason.BLOCKED, claim.share(), older.keySharedWith(claim));
-            } else if (older != null) {
-                obstacle = Obstacle.passing(claim.share(), older.keySharedWith(claim));
+            if (spoiled == null && (leavesMarks || claim.mode() != Claim.Mode.READ)) {
+                ClaimTable.Held<Seniority> older =
+                        rivals.findLastBefore(seniority, claim, turn -> spoils(claim, leavesMarks, turn));
+                spoiled = older == null ? null : Obstacle.passing(claim.share(), older.keySharedWith(claim));
+            }
+            if (!doomed && claim.mode() == Claim.Mode.READ) {
+                doomed = rivals.findLastBefore(seniority, claim, turn -> turn.mode() != Claim.Mode.READ) != null;
             }
         }
-        return obstacle;
+        // If an older transaction is going to overwrite what this one read, waiting for it is useless.
+        return spoiled != null && doomed ? new Obstacle(spoiled.denial(), false) : spoiled;
     }
 
     /** Grants the turns that have come. */
@@ -138,16 +142,13 @@ public final class Turns {
         if (atFront.isEmpty()) {
             return;
         }
-        Set<Ticket> threatened = threatened();
+        Set<Seniority> threatened = threatened();
         for (Ticket ticket : List.copyOf(atFront)) {
-            if (!threatened.contains(ticket) && isClear(ticket)) {
-                atFront.remove(ticket);
-                // An older ticket may have arrived since this one came to the front.
-                if (!queueBehindOlder(ticket)) {
-                    ticket.granted = true;
-                    ticket.grantedAtMicros = host.nowMicros();
-                    sendGrant(ticket);
-                }
+            // An older ticket may have arrived since this one came to the front.
+            if (!threatened.contains(ticket.seniority) && isClear(ticket) && !queueBehindOlder(ticket)) {
+                moveTo(Ticket.Stage.GRANTED, ticket);
+                ticket.grantedAtMicros = host.nowMicros();
+                sendGrant(ticket);
             }
         }
     }
@@ -159,71 +160,81 @@ public final class Turns {
     private void renew(Ticket ticket, Mailbox lane) {
         ticket.lane = lane;
         ticket.renewedAtMicros = host.nowMicros();
-        if (ticket.granted) {
+        if (ticket.stage == Ticket.Stage.GRANTED) {
             sendGrant(ticket);
         }
     }
 
     private void takePlace(Ticket ticket) {
         if (!queueBehindOlder(ticket)) {
-            atFront.add(ticket);
+            moveTo(Ticket.Stage.AT_FRONT, ticket);
         }
     }
 
     private boolean queueBehindOlder(Ticket ticket) {
-        List<Ticket> older = new ArrayList<>();
+        ClaimTable.Held<Seniority> nearest = null;
         for (Claim claim : ticket.claims()) {
-            claims.forEachOverlapping(claim, held -> {
-                if (held.claim().mode().conflictsWith(claim.mode())
-                        && held.holder().isOlderThan(ticket)) {
-                    older.add(held.holder());
-                }
-            });
+            nearest = allClaims.later(
+                    nearest,
+                    allClaims.findLastBefore(
+                            ticket.seniority, claim, other -> other.mode().conflictsWith(claim.mode())));
         }
-        Optional<Ticket> youngest = older.stream().reduce((a, b) -> a.isOlderThan(b) ? b : a);
-        youngest.ifPresent(ahead -> {
-            ahead.behind.add(ticket);
-            if (!ahead.granted && !atFront.contains(ahead)) {
-                host.onLongQueue();
-            }
-        });
-        return youngest.isPresent();
+        if (nearest == null) {
+            return false;
+        }
+        Ticket ahead = ticketOf(nearest);
+        ahead.behind.add(ticket);
+        moveTo(Ticket.Stage.BEHIND, ticket);
+        if (ahead.stage == Ticket.Stage.BEHIND) {
+            host.onLongQueue();
+        }
+        return true;
+    }
+
+    private void moveTo(Ticket.Stage stage, Ticket ticket) {
+        if (ticket.stage == Ticket.Stage.AT_FRONT) {
+            atFront.remove(ticket);
+            frontClaims.remove(ticket.claims(), ticket.seniority);
+        } else if (ticket.stage == Ticket.Stage.GRANTED) {
+            grantedClaims.remove(ticket.claims(), ticket.seniority);
+        }
+        ticket.stage = stage;
+        if (stage == Ticket.Stage.AT_FRONT) {
+            atFront.add(ticket);
+            frontClaims.add(ticket.claims(), ticket.seniority);
+        } else if (stage == Ticket.Stage.GRANTED) {
+            grantedClaims.add(ticket.claims(), ticket.seniority);
+        }
     }
 
     private boolean isClear(Ticket ticket) {
         long now = host.nowMicros();
         for (Claim claim : ticket.claims()) {
             // A parked attempt may stay for hours. The holder is better told so than left to hold others off.
-            boolean marked = state.undecided()
-                            .marks()
-                            .find(
-                                    claim,
-                                    held -> held.claim().mode().conflictsWith(claim.mode())
-                                            && !held.holder().isParked())
-                    != null;
-            boolean justGranted = claims.find(
-                            claim,
-                            held -> held.holder().granted
-                                    && now - held.holder().grantedAtMicros < GRACE_MICROS
-                                    && held.claim().mode().conflictsWith(claim.mode()))
-                    != null;
-            if (marked || justGranted) {
+            Predicate<ClaimTable.Held<Prepared>> marks =
+                    held -> held.claim().mode().conflictsWith(claim.mode())
+                            && !held.holder().isParked();
+            Predicate<ClaimTable.Held<Seniority>> justGranted =
+                    held -> held.claim().mode().conflictsWith(claim.mode())
+                            && now - ticketOf(held).grantedAtMicros < GRACE_MICROS;
+            if (state.undecided().marks().find(claim, marks) != null
+                    || grantedClaims.find(claim, justGranted) != null) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Finds the tickets that an attempt on its way into the log could spoil, in one pass however many are waiting. */
-    private Set<Ticket> threatened() {
-        Set<Ticket> threatened = new HashSet<>();
+    /** Finds the tickets at the front that an attempt on its way into the log could spoil. */
+    private Set<Seniority> threatened() {
+        Set<Seniority> threatened = new HashSet<>();
         for (Command.Validate admitted : host.admitted()) {
-            if (!claims.concerns(admitted.attempt())) {
+            if (!frontClaims.concerns(admitted.attempt())) {
                 continue;
             }
             boolean leavesMarks = admitted.groups().size() > 1;
             for (Claim claim : Claim.of(admitted.attempt())) {
-                claims.forEachOverlapping(claim, held -> {
+                frontClaims.forEachOverlapping(claim, held -> {
                     if (spoils(claim, leavesMarks, held.claim())) {
                         threatened.add(held.holder());
                     }
@@ -254,5 +265,9 @@ public final class Turns {
             }
         }
         host.grant(ticket.lane, ticket.request, time);
+    }
+
+    private Ticket ticketOf(ClaimTable.Held<Seniority> held) {
+        return Objects.requireNonNull(tickets.get(held.holder().id()));
     }
 }
