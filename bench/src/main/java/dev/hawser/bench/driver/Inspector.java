@@ -9,6 +9,8 @@ import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Workload;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -20,6 +22,8 @@ final class Inspector {
     private static final int SAMPLES_PER_PROCESS = 3;
     /** Keeps the sampling to a twentieth of a core. */
     private static final int REST_PER_WORK = 20;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Workload workload;
     private final int allShares;
@@ -39,8 +43,9 @@ final class Inspector {
             long dueNanos = timetable.startNanos() + random.nextLong(gapNanos);
             while (dueNanos < timetable.endNanos()) {
                 Waits.until(dueNanos);
+                long cpuBeforeNanos = THREADS.getCurrentThreadCpuTime();
                 sample(actors.get(random.nextInt(actors.size())));
-                dueNanos += Math.max(gapNanos, (System.nanoTime() - dueNanos) * REST_PER_WORK);
+                dueNanos += Math.max(gapNanos, (THREADS.getCurrentThreadCpuTime() - cpuBeforeNanos) * REST_PER_WORK);
             }
         });
     }

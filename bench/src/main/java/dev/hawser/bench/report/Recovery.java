@@ -16,10 +16,11 @@ final class Recovery {
     static double seconds(double[] p99Millis, double faultSecond, double fromSecond) {
         double[] before = Arrays.copyOf(p99Millis, Math.min(p99Millis.length, Math.max(1, (int) faultSecond)));
         Arrays.sort(before);
-        double normal = Math.max(TARGET_MILLIS, 2 * before[before.length / 2]);
+        double median = before[before.length / 2];
+        double normal = Double.isFinite(median) ? Math.max(TARGET_MILLIS, 2 * median) : TARGET_MILLIS;
         int streak = 0;
         for (int second = (int) fromSecond; second < p99Millis.length; second++) {
-            streak = Double.isFinite(p99Millis[second]) && p99Millis[second] <= normal ? streak + 1 : 0;
+            streak = p99Millis[second] <= normal ? streak + 1 : 0;
             if (streak == STEADY_SECONDS) {
                 return Math.max(0, second + 1 - STEADY_SECONDS - fromSecond);
             }
