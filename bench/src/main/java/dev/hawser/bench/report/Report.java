@@ -93,15 +93,17 @@ public final class Report {
         json.put("violations", measurements.violations.count());
         measurements.violations.examples().forEach(json.putArray("violationExamples")::add);
         putTimes(json, total);
-        if (!plan.workload().isOpenLoop()) {
+        boolean writersCompete =
+                !plan.workload().isOpenLoop() && plan.workload().processes() > 1;
+        if (writersCompete) {
             json.set("jain", number(jain(measurements.commitsByProcess.values())));
         }
         if (plan.kind() == Plan.Kind.STORM) {
             json.set("handoffMs", number(1e3 / perSecond));
         }
-        json.set(
-                "longestStallMs",
-                number(Math.max(figure(Figure.COMMIT_STALL_MILLIS), figure(Figure.VIEW_STALL_MILLIS))));
+        // A driver whose writers all wait their turn gets no commit, though the system has not stalled.
+        double commitStall = writersCompete ? 0 : figure(Figure.COMMIT_STALL_MILLIS);
+        json.set("longestStallMs", number(Math.max(commitStall, figure(Figure.VIEW_STALL_MILLIS))));
     }
 
     private void putServerMemory() {

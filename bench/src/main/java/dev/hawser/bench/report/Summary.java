@@ -31,7 +31,7 @@ public final class Summary {
             "Servers    {serverCores} cores; live memory from {serverMemoryStartMib} to {serverMemoryEndMib} MiB",
             "Opening    a process's shares at the start: p50 {openP50Ms} ms, p99 {openP99Ms} ms",
             "           one more share under load: p50 {shiftP50Ms} ms, p99 {shiftP99Ms} ms",
-            "Waits      longest {maxWaitMs} ms; commits stalled {longestCommitStallMs} ms, a view {longestViewStallMs} ms",
+            "Waits      longest {maxWaitMs} ms; longest stall {longestStallMs} ms",
             "Fairness   Jain's index {jain}",
             "Fault      {fault} from {faultStartSecond} s to {faultEndSecond} s; latency normal after {recoveryMs} ms",
             "           consoles current again after {currentAgainMs} ms",

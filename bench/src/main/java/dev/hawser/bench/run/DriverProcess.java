@@ -16,6 +16,7 @@ import java.util.List;
 
 /** A driver, as the part that started it sees it. */
 final class DriverProcess implements AutoCloseable {
+    private static final int INTERRUPTED_STATUS = 130;
     private static final int BASE_HEAP_MIB = 93;
     /** For each transaction in flight, each connection and the collector, a JVM with few shares needs more than they do. */
     private static final int HEAP_MIB_FOR_A_CROWD = 256;
@@ -63,6 +64,9 @@ final class DriverProcess implements AutoCloseable {
             }
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
+        }
+        if (process.onExit().join().exitValue() == INTERRUPTED_STATUS) {
+            throw new RunFailedException("Interrupted.");
         }
         throw new RunFailedException("A driver ended at the step " + step.kind() + ". If it ran out of memory, give it "
                 + "more with --driver-jvm=-Xmx...");
