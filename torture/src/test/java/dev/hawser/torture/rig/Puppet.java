@@ -1,0 +1,60 @@
+package dev.hawser.torture.rig;
+
+import dev.hawser.launch.ChildJvm;
+import dev.hawser.launch.Signals;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** A program in a process of its own, which a test cues with lines, and can freeze or kill. */
+public final class Puppet implements AutoCloseable {
+    private final Process process;
+
+    public Puppet(Class<?> program, String... arguments) {
+        process = ChildJvm.of(program, arguments)
+                .jvmOptions("-Xmx96m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                .start();
+    }
+
+    /** For the program: waits for its next cue. */
+    public static void awaitCue() throws IOException {
+        if (System.in.read() < 0) {
+            System.exit(0);
+        }
+    }
+
+    public void cue() throws IOException {
+        process.getOutputStream().write('\n');
+        process.getOutputStream().flush();
+    }
+
+    public String nextLine() {
+        return Patience.await(CompletableFuture.supplyAsync(this::readLine, task -> new Thread(task).start()));
+    }
+
+    public void freeze() {
+        Signals.freeze(process.pid());
+    }
+
+    public void thaw() {
+        Signals.thaw(process.pid());
+    }
+
+    public void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    @Override
+    public void close() {
+        kill();
+    }
+
+    private String readLine() {
+        try {
+            return Objects.requireNonNull(process.inputReader().readLine(), "the program has ended");
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

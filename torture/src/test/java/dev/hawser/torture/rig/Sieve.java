@@ -1,0 +1,103 @@
+package dev.hawser.torture.rig;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.ToLane;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What one server sends another on one connection, less the messages that a test rejects. */
+final class Sieve extends InputStream {
+    private static final int PREAMBLE_BYTES = 4;
+    private static final int MAILBOX_NUMBER_BITS = 24;
+
+    private final DataInputStream source;
+    private final int fromServer;
+    private final int toServer;
+    private final Predicate<Sighting> passes;
+    private @Nullable InputStream sifted;
+
+    Sieve(InputStream source, int fromServer, int toServer, Predicate<Sighting> passes) {
+        this.source = new DataInputStream(new BufferedInputStream(source));
+        this.fromServer = fromServer;
+        this.toServer = toServer;
+        this.passes = passes;
+    }
+
+    @Override
+    public int read() throws IOException {
+        return next().read();
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+        return next().read(buffer, offset, length);
+    }
+
+    private InputStream next() throws IOException {
+        while (sifted == null || sifted.available() == 0) {
+            sifted = new ByteArrayInputStream(sifted == null ? take(PREAMBLE_BYTES) : siftFrame());
+        }
+        return sifted;
+    }
+
+    private byte[] siftFrame() throws IOException {
+        int length = source.readInt();
+        int tag = source.readInt();
+        byte[] body = take(length);
+        boolean forTheMeshItself = tag < 0;
+        byte[] kept = forTheMeshItself ? body : sift(mailbox(tag), body);
+        return kept == null
+                ? new byte[0]
+                : ByteBuffer.allocate(2 * Integer.BYTES + kept.length)
+                        .putInt(kept.length)
+                        .putInt(tag)
+                        .put(kept)
+                        .array();
+    }
+
+    private byte @Nullable [] sift(Mailbox to, byte[] body) {
+        Function<ByteReader, Object> decoder = switch (to.kind()) {
+            case GROUP -> to.number() == 0 ? null : ToGroup::read;
+            case HUB -> ToHub::read;
+            case LANE -> ToLane::read;
+            default -> null;
+        };
+        if (decoder == null) {
+            return passes.test(new Sighting(fromServer, to, null)) ? body : null;
+        }
+        // A parcel is its sender's time, and then any number of messages.
+        var in = new ByteReader(body);
+        var kept = new ByteArrayOutputStream();
+        in.skip(Long.BYTES);
+        kept.write(body, 0, Long.BYTES);
+        while (in.hasMore()) {
+            int start = in.position();
+            if (passes.test(new Sighting(fromServer, to, decoder.apply(in)))) {
+                kept.write(body, start, in.position() - start);
+            }
+        }
+        return kept.toByteArray();
+    }
+
+    private Mailbox mailbox(int tag) {
+        return new Mailbox(
+                toServer, Mailbox.Kind.values()[tag >>> MAILBOX_NUMBER_BITS], tag & ((1 << MAILBOX_NUMBER_BITS) - 1));
+    }
+
+    private byte[] take(int count) throws IOException {
+        byte[] bytes = new byte[count];
+        source.readFully(bytes);
+        return bytes;
+    }
+}
