@@ -13,6 +13,7 @@ import dev.hawser.checker.history.ListId;
 import dev.hawser.checker.history.Read;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
@@ -20,16 +21,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction, which reads some lists and appends to others, recorded from its start to its outcome. */
 final class Job {
+    private static final int BALLAST_OBJECT_BYTES = 64 << 10;
+
     private final Witness witness;
     private final List<ListId> toRead;
     private final List<ListId> toAppend;
+    private final int ballastObjects;
     private final LongSupplier uniqueValues;
     private final TransactionId id;
 
-    Job(Witness witness, List<ListId> toRead, List<ListId> toAppend, LongSupplier uniqueValues) {
+    /** Prepares one that, if it appends, also writes so many large objects that nobody reads. */
+    Job(Witness witness, List<ListId> toRead, List<ListId> toAppend, int ballastObjects, LongSupplier uniqueValues) {
         this.witness = witness;
         this.toRead = toRead;
         this.toAppend = toAppend;
+        this.ballastObjects = ballastObjects;
         this.uniqueValues = uniqueValues;
         this.id = witness.hawser().newTransactionId();
     }
@@ -62,10 +68,21 @@ final class Job {
                 lists.put(tx, list.key(), new Lists.Values(values));
                 appends.add(new Append(list, value));
             }
+            appends.stream().findFirst().ifPresent(first -> addBallast(tx, first));
         } finally {
             // A run that the library cuts short must have read a consistent snapshot too.
             witness.record(new Event.Attempted(
                     witness.name(), System.nanoTime(), id.toString(), tx.snapshotTime(), reads, appends));
+        }
+    }
+
+    private void addBallast(Transaction tx, Append beside) {
+        SharedMap<Integer, byte[]> ballast =
+                witness.share(beside.list().share()).map("ballast", Integer.class, byte[].class);
+        for (int key = 0; key < ballastObjects; key++) {
+            byte[] bytes = new byte[BALLAST_OBJECT_BYTES];
+            new SplittableRandom(beside.value()).nextBytes(bytes);
+            ballast.put(tx, key, bytes);
         }
     }
 

@@ -25,6 +25,8 @@ final class Workload {
     private static final int MAX_LISTS_READ = 6;
     private static final int MIN_OPEN_SHARES = 2;
     private static final int MAX_OPEN_SHARES = 8;
+    private static final int BALLAST_ONCE_IN = 30;
+    private static final int MAX_BALLAST_OBJECTS = 20;
     private static final int MAX_PROCESSES = 10_000;
     private static final Duration VIEW_INTERVAL = Duration.ofMillis(25);
     private static final Duration SHARE_INTERVAL = Duration.ofMillis(1_500);
@@ -76,7 +78,9 @@ final class Workload {
                 Lists.pick(readOnly ? 1 + random.nextInt(MAX_LISTS_READ) : random.nextInt(3), shares, random);
         TransactionOptions options =
                 TransactionOptions.labelled("torture").withDeadline(DEADLINES.get(random.nextInt(DEADLINES.size())));
-        var unused = new Job(witness, toRead, toAppend, this::uniqueValue)
+        // Without ballast no log would grow enough to be checkpointed, and no part would span entries.
+        int ballastObjects = random.nextInt(BALLAST_ONCE_IN) == 0 ? random.nextInt(MAX_BALLAST_OBJECTS) : 0;
+        var unused = new Job(witness, toRead, toAppend, ballastObjects, this::uniqueValue)
                 .start(random.nextInt(4) == 0 ? options.untilDurable() : options)
                 .thenRun(room::release);
     }

@@ -60,7 +60,7 @@ class GroupWithoutMajorityTest {
                         tx -> move.shares().get(0).counter("more").add(tx, 1))))
                 .isInstanceOfSatisfying(
                         Outcome.Refused.class,
-                        refused -> assertThat(refused.message()).contains("group " + LOST));
+                        refused -> assertThat(refused.message()).contains(Rig.shareIn(LOST), "no majority"));
         ClusterStatus status = RIG.awaitStatus(now ->
                 now.groups().get(LOST).leader() == 0 && now.groups().get(spared).leader() != 0);
         assertThat(status.problems()).anyMatch(problem -> problem.startsWith("group " + LOST + " has no majority"));

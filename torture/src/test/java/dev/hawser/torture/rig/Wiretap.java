@@ -45,12 +45,10 @@ public final class Wiretap implements AutoCloseable {
     private boolean passes(Sighting sighting) {
         // Decided first, as the test may change the rule as soon as it hears of this message.
         boolean passes = !lost.test(sighting);
-        for (Expectation expectation : expectations) {
-            if (expectation.test().test(sighting)) {
-                expectations.remove(expectation);
-                expectation.met().complete(sighting);
-            }
-        }
+        expectations.stream()
+                .filter(expectation -> expectation.test().test(sighting))
+                .forEach(expectation -> expectation.met().complete(sighting));
+        expectations.removeIf(expectation -> expectation.met().isDone());
         return passes;
     }
 }
