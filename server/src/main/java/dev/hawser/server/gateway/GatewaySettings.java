@@ -8,6 +8,7 @@ import dev.hawser.kernel.runtime.Micros;
  * @param beatMicros how often a process that only watches is sent a frame
  * @param tailMicros how long a share's commits are kept one by one, before they are folded into its base
  * @param tailBytes how many bytes of them are kept for each share, apart from the very latest
+ * @param tailBudgetBytes how many bytes the shares that are over that size keep between them, however recent
  * @param deleteRetentionMicros how long deletes are remembered, and so how far behind a process may be and still get
  *     the net change and not a fresh copy
  * @param idleShareMicros how long the copy of a share is kept after its last session has gone
@@ -20,6 +21,7 @@ public record GatewaySettings(
         long beatMicros,
         long tailMicros,
         int tailBytes,
+        long tailBudgetBytes,
         long deleteRetentionMicros,
         long idleShareMicros,
         long silenceMicros,
@@ -31,6 +33,7 @@ public record GatewaySettings(
             Micros.ofMillis(20),
             Micros.ofSeconds(10),
             2 << 20,
+            1L << 30,
             Micros.ofSeconds(60),
             Micros.ofSeconds(60),
             Micros.ofSeconds(10),
@@ -43,6 +46,21 @@ public record GatewaySettings(
                 micros,
                 tailMicros,
                 tailBytes,
+                tailBudgetBytes,
+                deleteRetentionMicros,
+                idleShareMicros,
+                silenceMicros,
+                maxSessions,
+                commitsPerSession,
+                commitsPerLane);
+    }
+
+    public GatewaySettings withTailBudget(long bytes) {
+        return new GatewaySettings(
+                beatMicros,
+                tailMicros,
+                tailBytes,
+                bytes,
                 deleteRetentionMicros,
                 idleShareMicros,
                 silenceMicros,
@@ -56,6 +74,7 @@ public record GatewaySettings(
                 beatMicros,
                 micros,
                 bytes,
+                tailBudgetBytes,
                 deleteRetentionMicros,
                 idleShareMicros,
                 silenceMicros,
@@ -69,6 +88,7 @@ public record GatewaySettings(
                 beatMicros,
                 tailMicros,
                 tailBytes,
+                tailBudgetBytes,
                 deleteMicros,
                 idleMicros,
                 silenceMicros,
@@ -82,6 +102,7 @@ public record GatewaySettings(
                 beatMicros,
                 tailMicros,
                 tailBytes,
+                tailBudgetBytes,
                 deleteRetentionMicros,
                 idleShareMicros,
                 silenceMicros,

@@ -148,9 +148,10 @@ final class FollowedGroup {
     /**
      * Does the periodic work.
      *
+     * @param limitBytes the size at which a tail is cut however young it is
      * @param forget takes a tap out of lanes' reach unless one has just taken hold of it, and tells whether it did
      */
-    void tick(Predicate<ShareTap> forget) {
+    void tick(int limitBytes, Predicate<ShareTap> forget) {
         ticks++;
         policy.tick(closed);
         if (!isInUse()) {
@@ -159,9 +160,9 @@ final class FollowedGroup {
         cursor.tick();
         copier.tick();
         List<HeldShare> due = shares.values().stream()
-                .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || isOverfull(share))
+                .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > limitBytes)
                 .toList();
-        due.forEach(share -> sweep(share, forget));
+        due.forEach(share -> sweep(share, limitBytes, forget));
         if (!isInUse()) {
             cursor.stop();
             unclosed.clear();
@@ -170,14 +171,14 @@ final class FollowedGroup {
         }
     }
 
-    private void sweep(HeldShare share, Predicate<ShareTap> forget) {
+    private void sweep(HeldShare share, int limitBytes, Predicate<ShareTap> forget) {
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = Hub.TICK_MICROS * SWEEP_TICKS * share.idleSweeps;
         if (idleMicros > settings.idleShareMicros() && forget.test(share.tap())) {
             shares.remove(share.tap().share());
             share.discard();
         } else if (share.isLive()) {
-            folder.fold(share, policy.foldThrough(share.tail()), closed - settings.deleteRetentionMicros());
+            folder.fold(share, policy.foldThrough(share.tail(), limitBytes), closed - settings.deleteRetentionMicros());
         } else if (isOverfull(share)) {
             // The copy is so late that a newer one is cheaper than the entries that it would need.
             load(share.tap());

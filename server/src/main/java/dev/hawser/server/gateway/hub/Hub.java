@@ -177,10 +177,11 @@ public final class Hub {
             group(number);
         }
         boolean anyAnswers = false;
+        int tailLimitBytes = TailPolicy.limitBytes(settings, countSwollenTails());
         for (FollowedGroup group : groups.values()) {
             group.progress().tick();
             anyAnswers |= group.progress().silenceMicros() < CUT_OFF_MICROS;
-            group.tick(this::forgetIfUnheld);
+            group.tick(tailLimitBytes, this::forgetIfUnheld);
             if (group.isInUse() || !inTouch || ticks % UNUSED_GROUP_TICKS == 0) {
                 askLatest(group);
             }
@@ -189,6 +190,13 @@ public final class Hub {
         if (!anyAnswers) {
             inTouch = false;
         }
+    }
+
+    private long countSwollenTails() {
+        return groups.values().stream()
+                .flatMap(group -> group.shares().stream())
+                .filter(share -> share.entryBytes() > settings.tailBytes())
+                .count();
     }
 
     private void askLatest(FollowedGroup group) {

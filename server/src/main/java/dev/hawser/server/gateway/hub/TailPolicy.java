@@ -6,7 +6,7 @@ import dev.hawser.server.gateway.GatewaySettings;
 
 /** Decides how much of the tails of one group's shares is old enough to fold. */
 final class TailPolicy {
-    /** Beyond this a tail is cut however young it is. It leaves room for the largest commits. */
+    /** No tail is longer, whatever the budget. It leaves room for the largest commits. */
     static final int HARD_LIMIT_BYTES = 3 * Attempt.MAX_BYTES;
 
     /**
@@ -31,16 +31,22 @@ final class TailPolicy {
         closedAtTick = new long[tailTicks + 1];
     }
 
+    /** Returns the size at which a tail is cut however young it is, while so many tails are over their usual size. */
+    static int limitBytes(GatewaySettings settings, long swollenTails) {
+        long fairBytes = settings.tailBudgetBytes() / Math.max(1, swollenTails);
+        return (int) Math.min(HARD_LIMIT_BYTES, Math.max(settings.tailBytes(), fairBytes));
+    }
+
     void tick(long closed) {
         newest = (newest + 1) % closedAtTick.length;
         closedAtTick[newest] = closed;
     }
 
     /** Returns the time up to which the tail should be folded. */
-    long foldThrough(Entries tail) {
+    long foldThrough(Entries tail, int limitBytes) {
         long forAge = closedAgo(tailTicks);
         long forSize = Math.min(tail.timeToKeep(tailBytes), closedAgo(youngTicks));
-        return Math.max(Math.max(forAge, forSize), tail.timeToKeep(HARD_LIMIT_BYTES));
+        return Math.max(Math.max(forAge, forSize), tail.timeToKeep(limitBytes));
     }
 
     private long closedAgo(int ticks) {

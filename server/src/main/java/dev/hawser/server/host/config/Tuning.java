@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
 public record Tuning(StoreSettings store, GatewaySettings gateway) {
     private static final int MAX_RETENTION_SECONDS = 30 * 24 * 3600;
 
+    /** A tail takes up to four times its size while it grows, and the rest of the server needs room too. */
+    private static final int HEAP_PER_TAIL_BYTE = 12;
+
     static Tuning from(Settings settings, int maxConnections) {
         StoreSettings store = StoreSettings.DEFAULT;
         GatewaySettings gateway = GatewaySettings.DEFAULT;
@@ -28,6 +31,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.feedTailBytes(),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
+                        .withTailBudget(Runtime.getRuntime().maxMemory() / HEAP_PER_TAIL_BYTE)
                         .withRetentions(deletesMicros, gateway.idleShareMicros())
                         .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));
     }
