@@ -11,6 +11,11 @@
   <artifactId>hawser-torture</artifactId>
   <description>Faults against real processes under load</description>
 
+  <properties>
+    <!-- The tests mostly wait for processes, so a big machine runs one class for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>

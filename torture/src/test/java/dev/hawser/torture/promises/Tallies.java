@@ -38,7 +38,11 @@ record Tallies(List<Share> shares, String name) {
     /** Returns the numbers of every snapshot that the process shows from now on. */
     List<List<Long>> watch(Hawser hawser) {
         List<List<Long>> shown = new CopyOnWriteArrayList<>();
-        var unused = hawser.watch(ForkJoinPool.commonPool(), (snapshot, changes) -> shown.add(read(snapshot)));
+        var unused = hawser.watch(ForkJoinPool.commonPool(), (snapshot, changes) -> {
+            if (shares.stream().allMatch(share -> snapshot.holds(share.name()))) {
+                shown.add(read(snapshot));
+            }
+        });
         return shown;
     }
 
