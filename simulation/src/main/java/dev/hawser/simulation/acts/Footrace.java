@@ -65,7 +65,7 @@ public final class Footrace {
         if (overList && !onlyReads) {
             appends.addAll(prize);
         }
-        Runnable mend = !onlyReads || dice.chance(0.5) ? loseBallotsTo(stage.groupOf(quiet)) : () -> {};
+        Runnable mend = !onlyReads || dice.chance(0.5) ? keepInTheDark(stage.groupOf(quiet)) : () -> {};
 
         for (int left = dice.oneOf(0, BUSY_COMMITS); left > 0; left--) {
             audit.start(leader, Plan.appending(List.of(audit.lists().fresh(busy))), UNTIL_DURABLE);
@@ -94,10 +94,13 @@ public final class Footrace {
         return List.of(subject.draw(dice, audit.uniqueValue()));
     }
 
-    private Runnable loseBallotsTo(int group) {
+    /** A view that waits for the commit would tell the group its time too, so those messages are lost as well. */
+    private Runnable keepInTheDark(int group) {
         return cluster.meshes()
                 .tap((from, to, parcel) -> to.number() != group
-                        || Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.Ballot.class::isInstance));
+                        || Wiretap.unpack(to, parcel).stream()
+                                .noneMatch(message ->
+                                        message instanceof ToGroup.Ballot || message instanceof ToGroup.Want));
     }
 
     private void finish(CompletableFuture<?> runner) {
