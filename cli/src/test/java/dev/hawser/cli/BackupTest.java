@@ -4,20 +4,27 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
+import dev.hawser.RefusedException;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
+import dev.hawser.SharedCounter;
 import dev.hawser.SharedQueue;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.cli.backup.Cut;
+import dev.hawser.cli.backup.Manifest;
 import dev.hawser.cli.backup.Restorer;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.Folders;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,6 +74,32 @@ class BackupTest {
     }
 
     @Test
+    void aShareCreatedBehindTheBackupsBackIsInTheCut() throws IOException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser application = cluster.connect();
+            SharedCounter old = application.create("old").counter("boxes");
+            Hawser client = cluster.connect();
+            Hawser overtaken = (Hawser) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {Hawser.class}, (proxy, method, arguments) -> {
+                        if (method.getName().equals("open")
+                                && application.list("new").isEmpty()) {
+                            SharedCounter created = application.create("new").counter("boxes");
+                            application.run(tx -> {
+                                old.add(tx, -1);
+                                created.add(tx, 1);
+                            });
+                        }
+                        return method.invoke(client, arguments);
+                    });
+
+            Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(60)).writeTo(file);
+
+            assertThat(manifest.shares()).containsExactly("new", "old");
+            assertThat(manifest.objects()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void queuesKeepTheirOrderAndOldIdsAreNeverCalledAborted() throws OutcomeUnknownException {
         TransactionId committed;
         try (var cluster = TestCluster.start(SMALL)) {
@@ -93,6 +126,33 @@ class BackupTest {
             assertThat(taken).containsExactly("first", "second", "third");
             assertThat(hawser.resolve(committed)).isInstanceOf(Resolution.Expired.class);
             assertThat(hawser.resolve(hawser.newTransactionId())).isInstanceOf(Resolution.Aborted.class);
+        }
+    }
+
+    @Test
+    void aClientOfTheOldClusterIsToldAndNeverGoesBackwards() throws OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser old = cluster.connect();
+            SharedCounter visits = old.create("office").counter("visits");
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+            old.run(tx -> visits.add(tx, 1));
+            var closed = new CompletableFuture<ConnectionState>();
+            old.watchState(Runnable::run, state -> {
+                if (state == ConnectionState.CLOSED) {
+                    closed.complete(state);
+                }
+            });
+
+            cluster.crashServer(1);
+            Folders.delete(cluster.folder().config(1).data());
+            hawser("init", "--config", cluster.folder().configFile(1), "--replicas", 1, "--for-restore")
+                    .succeeded();
+            cluster.startServer(1);
+            hawser("restore", "-c", cluster.addresses(), file).succeeded();
+
+            assertThat(closed).succeedsWithin(Duration.ofSeconds(60));
+            assertThat(visits.get(old.snapshot())).isEqualTo(1);
+            assertThatThrownBy(() -> old.run(tx -> visits.add(tx, 1))).isInstanceOf(RefusedException.class);
         }
     }
 

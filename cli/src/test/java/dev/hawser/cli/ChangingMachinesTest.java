@@ -58,6 +58,21 @@ class ChangingMachinesTest {
     }
 
     @Test
+    void aClientOutlivesEveryServerThatItWasToldOfAtTheStart() {
+        ClusterPlan single = ClusterPlan.servers(1).groups(2);
+        try (var cluster = TestCluster.start(single);
+                var tellers = new Tellers(cluster.connect(), 2)) {
+            cluster.startServer(cluster.folder().addServer(single));
+            cluster.awaitReady();
+
+            hawser("remove", "-c", cluster.address(2), 1).succeeded();
+            cluster.stopServer(1);
+
+            tellers.finishWithoutFailures();
+        }
+    }
+
+    @Test
     void statusNamesWhatIsMissingAndForceRejoinGoesOnWithoutIt() {
         try (var cluster = TestCluster.start(plan)) {
             Set<Long> confirmed;

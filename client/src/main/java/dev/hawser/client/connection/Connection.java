@@ -9,6 +9,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -178,6 +179,8 @@ public final class Connection {
             onWelcome(from, welcome);
         } else if (message instanceof ToProcess.Goodbye goodbye) {
             onGoodbye(from, goodbye.problem());
+        } else if (message instanceof ToProcess.Gateways gateways) {
+            learn(gateways.addresses());
         } else if (message instanceof ToProcess.Pulse pulse) {
             probes.onAnswered(pulse.probe(), loop.nowMicros());
             unavailable = Set.copyOf(pulse.unavailable());
@@ -194,12 +197,16 @@ public final class Connection {
             return;
         }
         cluster = welcome.cluster();
-        if (settings.learnsGateways()) {
-            addresses().learn(welcome.gateways());
-        }
+        learn(welcome.gateways());
         send(new ToGateway.Probe(probes.next(loop.nowMicros())));
         updateState();
         listener.onWelcome(welcome);
+    }
+
+    private void learn(List<String> gateways) {
+        if (settings.learnsGateways()) {
+            addresses().learn(gateways);
+        }
     }
 
     private void onGoodbye(Session from, Problem problem) {

@@ -144,6 +144,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Replaces the addresses that {@link Welcome} gave. A session can outlive all the other gateways that it knew. */
+    record Gateways(List<String> addresses) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(15).writeStrings(addresses);
+        }
+    }
+
     /** What became of an id. */
     enum Resolution {
         COMMITTED,
@@ -168,6 +176,7 @@ public sealed interface ToProcess extends Message {
             case 12 -> new Resolved(in.readInt(), in.readEnum(Resolution.values()), in.readVarint());
             case 13 -> new Pulse(in.readVarint(), in.readVarint(), in.readList(ByteReader::readInt));
             case 14 -> new AdminReply(in.readInt(), in.readString());
+            case 15 -> new Gateways(in.readList(ByteReader::readString));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

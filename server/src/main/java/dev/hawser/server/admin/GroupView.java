@@ -105,6 +105,10 @@ final class GroupView {
         if (leader != 0) {
             return Optional.empty();
         }
+        if (!entry.led()) {
+            return Optional.of("group %d has not started yet. Its first start needs all of servers %s"
+                    .formatted(entry.number(), entry.wanted()));
+        }
         String effect = entry.number() == Directory.GROUP
                 ? "group 0 (the directory) has no majority, so shares cannot be created or listed, nor ids resolved"
                 : "group %d has no majority, so its shares are unavailable".formatted(entry.number());

@@ -67,7 +67,9 @@ final class StatusDigest {
         groups.forEach(group -> group.trouble().ifPresent(problems::add));
         for (ServerEntry server : directory.layout().members()) {
             Survey.Reply reply = replies.get(server.id());
-            if (reply == null) {
+            if (reply == null && server.standing() == ServerEntry.Standing.LEAVING) {
+                problems.add("server %d is down, and its replicas have yet to be rebuilt".formatted(server.id()));
+            } else if (reply == null) {
                 problems.add(
                         "server %d (%s) does not answer. Start it, or if it is gone for good, run 'hawser remove %d'"
                                 .formatted(server.id(), server.member().address(), server.id()));

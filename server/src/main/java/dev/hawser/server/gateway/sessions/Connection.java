@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.Hello;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Goodbye;
 import dev.hawser.kernel.wire.ToProcess.Welcome;
 import dev.hawser.server.directory.Answer;
@@ -38,6 +39,7 @@ final class Connection implements Link.Listener {
     private boolean greeted;
     private boolean entered;
     private @Nullable Session session;
+    private List<String> gatewaysTold = List.of();
     private boolean closed;
 
     /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
@@ -134,8 +136,9 @@ final class Connection implements Link.Listener {
         }
         Catalog catalog = services.catalog();
         silenceMicros = 0;
+        gatewaysTold = catalog.gateways();
         outlet.send(new Welcome(
-                catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), catalog.gateways()));
+                catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
         session = new Session(services, outlet, identity, hello, shares, this::dismiss);
     }
 
@@ -180,7 +183,16 @@ final class Connection implements Link.Listener {
             if (silenceMicros > TURN_SILENCE_MICROS) {
                 session.endTurns();
             }
+            tellOfGateways();
             session.checkExpiry();
+        }
+    }
+
+    private void tellOfGateways() {
+        List<String> gateways = services.catalog().gateways();
+        if (!gateways.equals(gatewaysTold)) {
+            gatewaysTold = gateways;
+            outlet.send(new ToProcess.Gateways(gateways));
         }
     }
 
