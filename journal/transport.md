@@ -61,3 +61,13 @@ second is still dropped, with whatever was queued for it.
 TLS uses the JDK's own provider, so there is no native library to ship. Between servers it adds about 25 µs to a round trip and
 a quarter to a third to the CPU for each message, as the first table shows. Handshakes and tokens are checked off the loops.
 
+For the whole system we have only one pair of small runs, `hawser bench peak --scale 0.03` with and without `--secure`, on a machine
+that other work had overloaded (load average 75 to 98 on 32 cores). Its latencies say little.
+
+| | Commits a second | Servers' cores | Clients' cores | Confirmed p50 | p99 |
+|---|---|---|---|---|---|
+| plain | 1,983 | 3.33 | 2.08 | 26 ms | 133 ms |
+| TLS and tokens | 1,984 | 3.94 | 2.20 | 28 ms | 158 ms |
+
+So the servers used 18% more CPU. In an earlier pair at `--scale 0.05` the secured run was the faster one, as the machine happened to
+be quieter. At `--scale 0.1` neither kind of run kept up on that machine.
