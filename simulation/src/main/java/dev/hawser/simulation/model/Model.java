@@ -46,20 +46,11 @@ public final class Model {
     }
 
     public void committed(Attempt attempt, long time, long beganNanos, long confirmedNanos) {
+        var commit = new Committed(attempt, time, beganNanos, confirmedNanos);
         if (time > attempt.snapshotTime()) {
-            writers.add(new Committed(attempt, time, beganNanos, confirmedNanos));
-            return;
-        }
-        for (Subject<?> subject : attempt.subjects()) {
-            checks.add(() -> {
-                long latest = of(subject).latestConfirmedBefore(beganNanos);
-                boolean fresh = of(subject).fitsFrom(attempt.steps(), latest, Fit.MATCHES);
-                expect(
-                        subject,
-                        Math.max(latest, time),
-                        fresh,
-                        () -> attempt + " committed, but missed a commit confirmed before it began");
-            });
+            writers.add(commit);
+        } else {
+            checks.add(() -> checkFresh(commit));
         }
     }
 
@@ -68,7 +59,7 @@ public final class Model {
         checks.add(() -> Violation.require(
                 attempt.subjects().stream()
                         .anyMatch(subject -> unknowableAfter.containsKey(subject)
-                                || of(subject).fitsFrom(attempt.steps(), attempt.snapshotTime(), Fit.REJECTED)),
+                                || of(subject).rejectsFrom(attempt.steps(), attempt.snapshotTime())),
                 () -> attempt + " was aborted for a guard or a bound that never failed"));
     }
 
@@ -87,12 +78,29 @@ public final class Model {
         writers.sort(SERIAL_ORDER);
         for (Committed commit : writers) {
             for (Subject<?> subject : commit.attempt().subjects()) {
-                Fit fit = of(subject).commit(commit.attempt().steps(), commit.time(), commit.confirmedNanos());
+                Fit fit = of(subject).commit(commit.attempt().steps(), commit.time());
                 expect(subject, commit.time() - 1, fit == Fit.MATCHES, () -> "replay " + fit + " for " + commit);
             }
         }
         checks.forEach(Runnable::run);
         checkRealTime();
+    }
+
+    /** A read-only commit may lack one that was confirmed before it began only if that changes nothing that it read. */
+    private void checkFresh(Committed reader) {
+        for (Committed writer : writers) {
+            if (writer.time() > reader.time() && writer.confirmedNanos() < reader.beganNanos()) {
+                for (Subject<?> subject : reader.attempt().subjects()) {
+                    Fit fit = of(subject)
+                            .tryAfter(writer.attempt().steps(), reader.attempt().steps(), reader.time());
+                    expect(
+                            subject,
+                            reader.time(),
+                            fit != Fit.DIFFERS,
+                            () -> reader + " missed a commit confirmed before it began: " + writer);
+                }
+            }
+        }
     }
 
     /** Times may order two commits against real time only if no state can show it. */

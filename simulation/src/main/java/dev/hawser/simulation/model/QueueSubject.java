@@ -34,13 +34,13 @@ public record QueueSubject(String share) implements Subject<Deque<Long>> {
                 new Operation<>(this, "take", (tx, handle) -> queue(handle).take(tx), Deque::poll);
             case 3, 4, 5 ->
                 new Operation<>(this, "poll", (tx, handle) -> queue(handle).poll(tx), Deque::poll);
-            default ->
-                Operation.blind(
-                        this,
-                        "enqueue " + value,
-                        (tx, handle) -> queue(handle).append(tx, value),
-                        state -> state.add(value));
+            default -> enqueue(value);
         };
+    }
+
+    Operation<Deque<Long>> enqueue(long value) {
+        return Operation.blind(
+                this, "enqueue " + value, (tx, handle) -> queue(handle).append(tx, value), state -> state.add(value));
     }
 
     private static SharedQueue<Long> queue(Share handle) {

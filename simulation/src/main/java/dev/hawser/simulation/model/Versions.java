@@ -1,7 +1,6 @@
 package dev.hawser.simulation.model;
 
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -10,9 +9,6 @@ import java.util.TreeMap;
 final class Versions<S> {
     private final Subject<S> subject;
     private final NavigableMap<Long, S> byTime = new TreeMap<>();
-
-    /** When each time's commit was confirmed, on the recorder's clock. */
-    private final Map<Long, Long> confirmedNanos = new TreeMap<>();
 
     /** How a transaction's steps fare on a state. */
     enum Fit {
@@ -31,10 +27,10 @@ final class Versions<S> {
     }
 
     /** Applies the steps to the latest state. */
-    Fit commit(List<Step<?>> steps, long time, long atNanos) {
+    Fit commit(List<Step<?>> steps, long time) {
         S state = subject.copy(at(time));
         byTime.put(time, state);
-        confirmedNanos.merge(time, atNanos, Math::min);
+
         return run(steps, state);
     }
 
@@ -42,10 +38,21 @@ final class Versions<S> {
         return run(steps, subject.copy(at(time)));
     }
 
-    /** Tells whether the steps fare so on the state at the time, or on any later one. */
-    boolean fitsFrom(List<Step<?>> steps, long time, Fit fit) {
-        return tryAt(steps, time) == fit
-                || byTime.tailMap(time, false).keySet().stream().anyMatch(later -> tryAt(steps, later) == fit);
+    /** Tries the steps on the state at the time, with another transaction's done first. */
+    Fit tryAfter(List<Step<?>> first, List<Step<?>> steps, long time) {
+        S state = subject.copy(at(time));
+        try {
+            own(first).forEach(step -> step.replay(state));
+        } catch (Operation.Rejected rejected) {
+            return Fit.REJECTED;
+        }
+        return run(steps, state);
+    }
+
+    /** Tells whether the state at the time, or any later one, rejects the steps. */
+    boolean rejectsFrom(List<Step<?>> steps, long time) {
+        return tryAt(steps, time) == Fit.REJECTED
+                || byTime.tailMap(time, false).keySet().stream().anyMatch(later -> tryAt(steps, later) == Fit.REJECTED);
     }
 
     /** Tells whether two transactions leave the same state in either order, if both orders are possible. */
@@ -55,15 +62,6 @@ final class Versions<S> {
         } catch (Operation.Rejected rejected) {
             return true;
         }
-    }
-
-    /** Returns the time of the latest commit that was confirmed before the instant. */
-    long latestConfirmedBefore(long instantNanos) {
-        long latest = Long.MIN_VALUE;
-        for (Map.Entry<Long, Long> commit : confirmedNanos.entrySet()) {
-            latest = commit.getValue() < instantNanos ? commit.getKey() : latest;
-        }
-        return latest;
     }
 
     private String stateAfter(List<List<Step<?>>> transactions, long time) {

@@ -48,6 +48,23 @@ class ModelTest {
     }
 
     @Test
+    void acceptsAReadOnlyCommitThatMissesOnlyWhatItDidNotRead() {
+        model.committed(increment(0, 1), 10, 100, 200);
+        model.committed(attempt(5, new Step<>(new MapSubject("berth").readAll(), "{}")), 5, 300, 400);
+
+        model.check();
+    }
+
+    @Test
+    void findsBlindWritesOrderedAgainstRealTime() {
+        var queue = new QueueSubject("yard");
+        model.committed(attempt(0, new Step<>(queue.enqueue(1), "done")), 20, 100, 200);
+        model.committed(attempt(0, new Step<>(queue.enqueue(2), "done")), 10, 300, 400);
+
+        assertThatThrownBy(model::check).hasMessageContaining("which had been confirmed");
+    }
+
+    @Test
     void findsAnAbortForAGuardThatNeverFailed() {
         model.rejected(increment(0, 1));
 
