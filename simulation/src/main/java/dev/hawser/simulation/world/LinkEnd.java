@@ -136,7 +136,8 @@ final class LinkEnd implements Link {
     }
 
     private void enqueue(byte @Nullable [] message) {
-        outgoing.add(new Packet(timeline.nowMicros() + links.delayMicros(), message));
+        long delayMicros = links.delayMicros(process.host(), peerHost().orElse("?"));
+        outgoing.add(new Packet(timeline.nowMicros() + delayMicros, message));
         pumpSoon();
     }
 

@@ -20,6 +20,7 @@ public final class Links {
     private final Map<String, Listening> listening = new HashMap<>();
     private final List<LinkEnd> dialled = new ArrayList<>();
     private final Map<String, Long> bytesPerSecond = new HashMap<>();
+    private final Map<String, Long> extraMicros = new HashMap<>();
     private Tap tap = (from, to, fromDialler, message) -> {};
 
     /** Takes the links that reach an address. */
@@ -69,6 +70,11 @@ public final class Links {
         return () -> bytesPerSecond.remove(host);
     }
 
+    /** Moves the host further away: whatever it sends or is sent takes so much longer. */
+    public void lengthen(String host, long micros) {
+        extraMicros.put(host, micros);
+    }
+
     /** Breaks the links that the host has dialled. Both ends are told. */
     public void reset(String host) {
         openLinksOf(host).forEach(LinkEnd::reset);
@@ -88,6 +94,10 @@ public final class Links {
 
     long delayMicros() {
         return network.weather().delayMicros(network.dice);
+    }
+
+    long delayMicros(String from, String to) {
+        return delayMicros() + extraMicros.getOrDefault(from, 0L) + extraMicros.getOrDefault(to, 0L);
     }
 
     long transferMicros(String from, String to, int bytes) {
