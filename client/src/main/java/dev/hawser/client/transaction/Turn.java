@@ -41,13 +41,15 @@ final class Turn {
         attemptBytes = lost.message.length;
         Set<Claim> all = new LinkedHashSet<>(Claim.of(lost.attempt));
         if (spot != null && lostOn.size() < MAX_LOSSES) {
-            all.stream()
+            List<Claim> onSpot = all.stream()
                     .filter(claim ->
                             claim.share() == spot.share.id() && claim.span().contains(spot.key))
-                    .forEach(claim -> lostOn.put(claim, spot.share));
-            // Without it, blind writes could keep the key marked for ever: a turn holds off those who write what it
-            // reads.
-            lostOn.put(new Claim(spot.share.id(), spot.key, Claim.Mode.READ), spot.share);
+                    .toList();
+            onSpot.forEach(claim -> lostOn.put(claim, spot.share));
+            if (onSpot.stream().noneMatch(claim -> claim.mode() == Claim.Mode.WRITE)) {
+                // Adds share a mark with an add, and could keep the key marked for ever. A read holds them off.
+                lostOn.put(new Claim(spot.share.id(), spot.key, Claim.Mode.READ), spot.share);
+            }
         }
         lostOn.values().removeIf(ShareHandle::isClosed);
         all.addAll(lostOn.keySet());

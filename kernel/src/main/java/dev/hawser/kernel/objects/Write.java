@@ -15,6 +15,11 @@ public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append
 
     void write(ByteWriter out);
 
+    /** Tells whether it takes or gives up a place in a queue or a list. */
+    default boolean changesAnOrder() {
+        return this instanceof Append || this instanceof Place || this instanceof Unplace;
+    }
+
     /** Patches an object, and does nothing if it is absent. */
     record PatchIfPresent(Key key, byte[] fields) implements Write {
         @Override

@@ -19,11 +19,13 @@ public sealed interface ToGroup extends Message {
      *
      * @param groups all the participants, in rising order
      * @param attempt the attempt, with only this group's parts and with its rank set
+     * @param votesLast whether this group should wait for the others' votes, which lets it commit without marks
      */
-    record Validate(int lane, List<Integer> groups, Attempt attempt) implements ToGroup {
+    record Validate(int lane, List<Integer> groups, Attempt attempt, boolean votesLast) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
             attempt.write(out.writeByte(1).writeVarint(lane).writeInts(groups));
+            out.writeBoolean(votesLast);
         }
     }
 
@@ -131,10 +133,18 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /** Has the leader send these groups a {@code Want} for the time that it is about to give the attempt before this. */
+    record Rouse(List<Integer> groups) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(12).writeInts(groups);
+        }
+    }
+
     static ToGroup read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Validate(in.readInt(), in.readList(ByteReader::readInt), Attempt.read(in));
+            case 1 -> new Validate(in.readInt(), in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean());
             case 2 -> new Check(in.readInt(), Attempt.read(in));
             case 3 -> new Ballot(AttemptId.read(in), in.readInt(), Vote.read(in), in.readBoolean());
             case 4 -> new Fence(in.readInt(), TxId.read(in));
@@ -152,6 +162,7 @@ public sealed interface ToGroup extends Message {
             case 9 -> new AskLatest(in.readVarint());
             case 10 -> new AskCopy(in.readLong(), in.readInt(), in.readVarint(), in.readInt());
             case 11 -> new Aged(in.readVarint(), in.readVarint());
+            case 12 -> new Rouse(in.readList(ByteReader::readInt));
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.commits;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
@@ -12,6 +13,7 @@ import dev.hawser.kernel.wire.ToProcess.Denied;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.commits.InFlight.Request;
+import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
@@ -98,6 +100,25 @@ public final class Commits {
                 attempt, rank, bytes, from, requests, turns.spend(caller, attempt.id(), partsByGroup.keySet()));
         inFlight.put(id, flight);
         sendIfAllAreLed(flight);
+        if (inFlight.size() == 1 && flight.sent && flight.writes && requests.size() == 1) {
+            rouseBystanders(flight, partsByGroup.firstKey());
+        }
+    }
+
+    /**
+     * The process sees its commit only once all its groups have closed that time. On a quiet lane they are probably quiet
+     * too, and asking them after the verdict would take a second round of replication.
+     */
+    private void rouseBystanders(InFlight flight, int group) {
+        flight.roused = flight.from.caller().groups().stream()
+                .filter(other -> other.group() != group)
+                .toList();
+        if (!flight.roused.isEmpty()) {
+            routes.send(
+                    group,
+                    new ToGroup.Rouse(
+                            flight.roused.stream().map(GroupProgress::group).toList()));
+        }
     }
 
     private static NavigableMap<Integer, List<Part>> split(Caller caller, Attempt attempt) {
@@ -125,14 +146,33 @@ public final class Commits {
     private List<Request> requests(Attempt whole, long rank, int bytes, Map<Integer, List<Part>> partsByGroup) {
         List<Integer> groups = List.copyOf(partsByGroup.keySet());
         boolean readOnly = whole.writesNothing();
+        int lastVoter = lastVoter(partsByGroup);
         List<Request> requests = new ArrayList<>(groups.size());
         partsByGroup.forEach((group, parts) -> {
             var own = new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts);
-            Message message =
-                    readOnly ? new ToGroup.Check(routes.lane(), own) : new ToGroup.Validate(routes.lane(), groups, own);
+            Message message = readOnly
+                    ? new ToGroup.Check(routes.lane(), own)
+                    : new ToGroup.Validate(routes.lane(), groups, own, group == lastVoter);
             requests.add(new Request(group, load(group), Encoded.of(message, bytes + ENVELOPE_BYTES)));
         });
         return requests;
+    }
+
+    /**
+     * Picks the group that votes after all the others, or 0 for none. Places in a queue or list cannot share a mark, so
+     * writers that never conflict would otherwise go one at a time. The last voter needs no marks.
+     */
+    private static int lastVoter(Map<Integer, List<Part>> partsByGroup) {
+        if (partsByGroup.size() > 1) {
+            for (var entry : partsByGroup.entrySet()) {
+                for (Part part : entry.getValue()) {
+                    if (part.writes().stream().anyMatch(Write::changesAnOrder)) {
+                        return entry.getKey();
+                    }
+                }
+            }
+        }
+        return 0;
     }
 
     /** A part that is prepared while another cannot be delivered holds back its group's views, so all wait together. */
@@ -178,6 +218,7 @@ public final class Commits {
         var verdict = new Committed(flight.id.id(), flight.id.number(), flight.tally.time());
         // A read-only attempt commits at its snapshot, a time that is the process's own and must go no further.
         if (flight.writes) {
+            flight.roused.forEach(group -> routes.wantJust(group, verdict.time()));
             flight.from.caller().confirm(verdict);
         } else {
             flight.from.caller().send(verdict);

@@ -61,12 +61,21 @@ public final class Routes {
 
     /** Has a quiet group close the time, which must be a server's and never a process's. */
     public void want(GroupProgress group, long time) {
-        if (group.closed() >= time) {
-            return;
+        if (group.closed() < time) {
+            // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
+            ask(group, time, Math.max(time, clock.now()));
         }
-        // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
-        long asked = Math.max(time, clock.now());
-        if (group.claimWant(time, asked)) {
+    }
+
+    /** Like {@link #want}, for a group that probably has a batch on its way that will do. */
+    public void wantJust(GroupProgress group, long time) {
+        if (group.closed() < time) {
+            ask(group, time, time);
+        }
+    }
+
+    private void ask(GroupProgress group, long needed, long asked) {
+        if (group.claimWant(needed, asked)) {
             send(group.group(), new ToGroup.Want(asked));
         }
     }

@@ -13,6 +13,7 @@ import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Committer;
 import dev.hawser.server.gateway.frames.FrameStream;
+import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
@@ -161,6 +162,11 @@ final class Session implements Caller {
     @Override
     public void send(ToProcess message) {
         outlet.send(message);
+    }
+
+    @Override
+    public List<GroupProgress> groups() {
+        return frames.groups();
     }
 
     @Override

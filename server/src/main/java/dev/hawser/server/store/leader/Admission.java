@@ -1,6 +1,7 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
@@ -16,6 +17,7 @@ import dev.hawser.server.store.turns.HotObjects;
 import dev.hawser.server.store.turns.Turns;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,9 @@ final class Admission {
     /** An attempt on several groups holds views back while it waits, and two of them could wait for each other. */
     private static final long WAIT_WITH_MARKS_MICROS = Micros.ofMillis(10);
 
+    /** After this, a group that was to vote last votes like any other, so that a silent partner is dealt with as usual. */
+    private static final long WAIT_FOR_VOTES_MICROS = Micros.ofMillis(200);
+
     private final GroupContext context;
     private final GroupState state;
     private final Validator validator;
@@ -35,6 +40,7 @@ final class Admission {
     private final VoteExchange exchange;
     private final HotObjects hotObjects;
     private final Map<AttemptId, Request> unanswered = new HashMap<>();
+    private final Map<AttemptId, Request> votingLast = new LinkedHashMap<>();
     private List<Request> waiting = new ArrayList<>();
 
     Admission(
@@ -60,8 +66,35 @@ final class Admission {
         } else if (!batcher.isFull()) {
             var request = new Request(lane, message.groups(), message.attempt(), context.nowMicros());
             unanswered.put(request.id, request);
-            admit(request);
+            if (message.votesLast() && state.voteOn(request.id) == null) {
+                votingLast.put(request.id, request);
+                onBallot(request.id);
+            } else {
+                admit(request);
+            }
         }
+    }
+
+    /** Goes on with an attempt on which this group votes last, if the others have had their say. */
+    void onBallot(AttemptId id) {
+        Request request = votingLast.isEmpty() ? null : votingLast.get(id);
+        Tally votes = request == null ? null : exchange.votesOn(id);
+        if (request == null || votes == null) {
+            return;
+        }
+        request.othersProposal = votes.proposalOfAllOthers(request.groups);
+        if (votes.isDenied()) {
+            votingLast.remove(id);
+            deny(request, Denial.of(Denial.Reason.ABANDONED));
+        } else if (request.othersProposal > 0) {
+            stopAwaitingVotes(request);
+        }
+    }
+
+    private void stopAwaitingVotes(Request request) {
+        votingLast.remove(request.id);
+        request.waitingSinceMicros = context.nowMicros();
+        admit(request);
     }
 
     void onCheck(Mailbox lane, Attempt attempt) {
@@ -78,6 +111,13 @@ final class Admission {
 
     /** Gives each waiting attempt another try, oldest first. */
     void retryWaiting() {
+        while (!votingLast.isEmpty()) {
+            Request oldest = votingLast.values().iterator().next();
+            if (context.nowMicros() - oldest.waitingSinceMicros < WAIT_FOR_VOTES_MICROS) {
+                break;
+            }
+            stopAwaitingVotes(oldest);
+        }
         if (waiting.isEmpty()) {
             return;
         }
@@ -94,7 +134,7 @@ final class Admission {
     }
 
     boolean hasWaiting() {
-        return !waiting.isEmpty();
+        return !waiting.isEmpty() || !votingLast.isEmpty();
     }
 
     private void admit(Request request) {
@@ -105,7 +145,8 @@ final class Admission {
             // From here on, the attempt's place in the log protects it as its turn did.
             turns.leave(request.id.id(), Integer.MAX_VALUE);
         }
-        batcher.log(new Command.Validate(request.groups, request.attempt, mayWait(request)), vote -> {
+        var command = new Command.Validate(request.groups, request.attempt, mayWait(request), request.othersProposal);
+        batcher.log(command, vote -> {
             if (vote == null) {
                 waiting.add(request);
             } else {
@@ -134,21 +175,23 @@ final class Admission {
         if (olderTurn.passing() && mayWait(request)) {
             waiting.add(request);
         } else {
-            batcher.logSoon(
-                    new Command.Deny(request.id, olderTurn.denial()),
-                    vote -> answer(request, Objects.requireNonNull(vote)));
+            deny(request, olderTurn.denial());
         }
         return true;
     }
 
+    private void deny(Request request, Denial denial) {
+        batcher.logSoon(new Command.Deny(request.id, denial), vote -> answer(request, Objects.requireNonNull(vote)));
+    }
+
     private boolean mayWait(Request request) {
-        return context.nowMicros() - request.arrivedAtMicros
-                < (request.leavesMarks() ? WAIT_WITH_MARKS_MICROS : WAIT_MICROS);
+        return context.nowMicros() - request.waitingSinceMicros
+                < (request.hasPartners() ? WAIT_WITH_MARKS_MICROS : WAIT_MICROS);
     }
 
     private void answer(Request request, Vote vote) {
         unanswered.remove(request.id);
-        if (request.leavesMarks()) {
+        if (request.hasPartners()) {
             exchange.onOwnVote(request.id, request.groups, vote);
         }
         context.courier().send(request.lane, new ToLane.Voted(request.id, context.group(), vote));
@@ -161,19 +204,24 @@ final class Admission {
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
-        final long arrivedAtMicros;
         Mailbox lane;
+        long waitingSinceMicros;
+        long othersProposal;
 
         Request(Mailbox lane, List<Integer> groups, Attempt attempt, long arrivedAtMicros) {
             this.lane = lane;
             this.groups = groups;
             this.attempt = attempt;
-            this.arrivedAtMicros = arrivedAtMicros;
+            waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
         }
 
-        boolean leavesMarks() {
+        boolean hasPartners() {
             return groups.size() > 1;
+        }
+
+        boolean leavesMarks() {
+            return hasPartners() && othersProposal == 0;
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
@@ -52,7 +53,7 @@ final class Batcher {
     private boolean catchUpScheduled;
     private boolean hurried;
     private boolean proposalPosted;
-    private boolean lingering;
+    private @Nullable Timer linger;
     private boolean stopped;
 
     Batcher(GroupContext context, Replica replica, Lag lag) {
@@ -88,14 +89,8 @@ final class Batcher {
     /** Logs the command with the next batch, but does not start one that a more urgent command would have to wait for. */
     void logSoon(@Nullable Command command, Callback callback) {
         queued.add(new Item(command, callback));
-        if (!lingering) {
-            lingering = true;
-            context.loop().schedule(LINGER_MICROS, () -> {
-                lingering = false;
-                if (!queued.isEmpty()) {
-                    hurry();
-                }
-            });
+        if (linger == null) {
+            linger = context.loop().schedule(LINGER_MICROS, this::hurry);
         }
     }
 
@@ -186,6 +181,11 @@ final class Batcher {
         proposalPosted = false;
         if (stopped) {
             return;
+        }
+        if (linger != null) {
+            // Left running, it would cut short the wait of whatever lingers next.
+            linger.cancel();
+            linger = null;
         }
         proposedClock = stamp();
         while (!early.isEmpty() && early.element().time() <= proposedClock) {

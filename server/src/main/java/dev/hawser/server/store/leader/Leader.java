@@ -98,6 +98,10 @@ public final class Leader {
             recheckSoon();
         } else if (message instanceof ToGroup.Ballot ballot) {
             exchange.onBallot(ballot);
+            admission.onBallot(ballot.attempt());
+        } else if (message instanceof ToGroup.Rouse rouse) {
+            // Posted, so that the batch with the attempt has been stamped by then.
+            context.loop().execute(() -> rouse(rouse.groups()));
         } else if (message instanceof ToGroup.Want want) {
             if (want.time() > state.last()) {
                 batcher.reach(want.time());
@@ -145,6 +149,11 @@ public final class Leader {
 
     public List<GroupReport.HotObject> hottest(int limit) {
         return hotObjects.hottest(limit);
+    }
+
+    private void rouse(List<Integer> groups) {
+        var want = new ToGroup.Want(context.clock().now());
+        groups.forEach(group -> context.sendToGroup(group, want));
     }
 
     /** Lanes repeat what is not answered, so logging each repeat would feed the very delay that causes them. */

@@ -44,6 +44,15 @@ final class Tally {
         return yeses;
     }
 
+    boolean isDenied() {
+        return denied;
+    }
+
+    /** Returns the highest proposal if all the participants but this group have voted yes, or else 0. */
+    long proposalOfAllOthers(List<Integer> groups) {
+        return yeses.size() == groups.size() - 1 && groups.containsAll(yeses) ? highestProposal : 0;
+    }
+
     /** Returns the decision on the attempt that this group prepared, or null while votes are missing. */
     @Nullable
     Command decision(Prepared prepared) {
@@ -53,8 +62,7 @@ final class Tally {
         if (denied) {
             return new Command.Abort(prepared.id());
         }
-        boolean allIn = yeses.size() == prepared.groups().size() - 1
-                && prepared.groups().containsAll(yeses);
-        return allIn ? new Command.Commit(prepared.id(), Math.max(highestProposal, prepared.proposal())) : null;
+        long others = proposalOfAllOthers(prepared.groups());
+        return others > 0 ? new Command.Commit(prepared.id(), Math.max(others, prepared.proposal())) : null;
     }
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides attempts on several groups, by swapping votes with the other participants' leaders. There is no coordinator:
@@ -55,7 +56,15 @@ final class VoteExchange {
         }
         if (state.undecided().get(attempt) != null) {
             decideIfReady(attempt, tallyOf(attempt));
+        } else if (vote instanceof Vote.Committed) {
+            tallies.remove(attempt);
         }
+    }
+
+    /** Returns the votes that have come in on the attempt, if any have. */
+    @Nullable
+    Tally votesOn(AttemptId attempt) {
+        return tallies.get(attempt);
     }
 
     void onBallot(ToGroup.Ballot ballot) {

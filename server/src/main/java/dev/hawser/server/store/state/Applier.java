@@ -88,15 +88,18 @@ public final class Applier {
         if (obstacle != null) {
             return obstacle.passing() && command.mayWait() ? null : deny(AttemptId.of(attempt), obstacle.denial());
         }
-        if (command.groups().size() == 1) {
-            long time = ++state.last;
+        if (command.groups().size() > 1) {
+            state.highestPartner = Math.max(state.highestPartner, Collections.max(command.groups()));
+        }
+        if (!command.leavesMarks()) {
+            long time = Math.max(state.last + 1, command.othersProposal());
+            state.last = time;
             publish(attempt, time, (part, entry) -> makeWrites(attempt, part, time, entry));
             state.ledger.recordCommit(attempt, time);
             return new Vote.Committed(time);
         }
         long proposal = Math.max(state.last + 1, earliestProposal);
         state.undecided.add(new Prepared(command.groups(), attempt, proposal, false));
-        state.highestPartner = Math.max(state.highestPartner, Collections.max(command.groups()));
         return new Vote.Yes(proposal);
     }
 

@@ -17,12 +17,25 @@ public sealed interface Command {
      * Validates this group's parts of an attempt.
      *
      * @param mayWait if only a mark is in the way, give no vote, so that the leader can try again
+     * @param othersProposal the highest proposal of the other participants if all have voted yes, or else 0
      */
-    record Validate(List<Integer> groups, Attempt attempt, boolean mayWait) implements Command {
+    record Validate(List<Integer> groups, Attempt attempt, boolean mayWait, long othersProposal) implements Command {
+        public Validate(List<Integer> groups, Attempt attempt, boolean mayWait) {
+            this(groups, attempt, mayWait, 0);
+        }
+
+        /** Tells whether a pass only prepares the attempt. With no vote missing, it commits at once. */
+        public boolean leavesMarks() {
+            return groups.size() > 1 && othersProposal == 0;
+        }
+
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(1).writeInts(groups));
+            attempt.write(out.writeByte(othersProposal == 0 ? 1 : 8).writeInts(groups));
             out.writeBoolean(mayWait);
+            if (othersProposal != 0) {
+                out.writeVarint(othersProposal);
+            }
         }
     }
 
@@ -86,6 +99,8 @@ public sealed interface Command {
             case 5 -> new Park(AttemptId.read(in));
             case 6 -> new Fence(TxId.read(in));
             case 7 -> new Forget(in.readVarint(), in.readVarint(), in.readVarint());
+            case 8 ->
+                new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean(), in.readVarint());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -232,7 +232,7 @@ public final class Turns {
             if (!frontClaims.concerns(admitted.attempt())) {
                 continue;
             }
-            boolean leavesMarks = admitted.groups().size() > 1;
+            boolean leavesMarks = admitted.leavesMarks();
             for (Claim claim : Claim.of(admitted.attempt())) {
                 frontClaims.forEachOverlapping(claim, held -> {
                     if (spoils(claim, leavesMarks, held.claim())) {

@@ -1,0 +1,82 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Share;
+import dev.hawser.Snapshot;
+import dev.hawser.Transaction;
+import dev.hawser.kernel.runtime.Micros;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongBiFunction;
+import org.junit.jupiter.api.Test;
+
+/** Many processes each change an object of their own, and in the same transaction one collection in another group. */
+class CommutingAcrossSharesTest {
+    private static final int CROWD = 30;
+
+    private final Scenario story = new Scenario(3, 3, 3);
+    private final Writers crowd = new Writers(story, CROWD);
+
+    @Test
+    void addsToABoundedCounterNeverLose() {
+        playAndCount(
+                (writer, tx) -> writer.share("share0")
+                        .counter("lifts")
+                        .bounded(0, 1_000_000)
+                        .add(tx, 1),
+                (share, view) -> share.counter("lifts").get(view));
+    }
+
+    @Test
+    void appendsToAQueueNeverLose() {
+        playAndCount(
+                (writer, tx) ->
+                        writer.share("share0").queue("work", String.class).append(tx, "lift"),
+                (share, view) -> share.queue("work", String.class).size(view));
+    }
+
+    @Test
+    void appendsToAListNeverLose() {
+        playAndCount(
+                (writer, tx) -> writer.share("share0")
+                        .list("jobs", String.class)
+                        .append(tx, writer.client.name() + "/" + writer.commits, "lift"),
+                (share, view) -> share.list("jobs", String.class).size(view));
+    }
+
+    @Test
+    void appendsThatHaveFallenBackOnTurnsFindTheirWayOut() {
+        startMoves((writer, tx) ->
+                writer.share("share0").list("jobs", String.class).append(tx, writer.client.name(), "lift"));
+        story.passMillis(100);
+        story.leaderOf("share1").process().pause(Micros.ofMillis(300));
+        story.passMillis(1_000);
+        crowd.resetScore();
+
+        story.passMillis(200);
+        crowd.finish();
+
+        assertThat(crowd.mostAttempts()).isEqualTo(1);
+    }
+
+    private void startMoves(BiConsumer<Writer, Transaction> edit) {
+        crowd.repeat("move", (writer, tx) -> {
+            writer.rewrite(tx, story.shares.get(1 + crowd.all.indexOf(writer) % 2), writer.client.name());
+            edit.accept(writer, tx);
+        });
+    }
+
+    private void playAndCount(BiConsumer<Writer, Transaction> edit, ToLongBiFunction<Share, Snapshot> count) {
+        startMoves(edit);
+
+        story.passMillis(500);
+        crowd.finish();
+        story.passMillis(100);
+
+        var reader = crowd.all.get(0).client;
+        assertThat(count.applyAsLong(reader.share("share0"), reader.hawser().snapshot()))
+                .isEqualTo(crowd.commits());
+        assertThat(crowd.mostAttempts()).isEqualTo(1);
+        assertThat(crowd.longestWaitMillis()).as("a few rounds, and no queue").isLessThan(40);
+    }
+}
