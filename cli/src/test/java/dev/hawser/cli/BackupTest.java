@@ -32,6 +32,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,19 +80,18 @@ class BackupTest {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser application = cluster.connect();
             SharedCounter old = application.create("old").counter("boxes");
-            Hawser client = cluster.connect();
-            Hawser overtaken = (Hawser) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {Hawser.class}, (proxy, method, arguments) -> {
-                        if (method.getName().equals("open")
-                                && application.list("new").isEmpty()) {
-                            SharedCounter created = application.create("new").counter("boxes");
-                            application.run(tx -> {
+            Hawser overtaken = spying(cluster.connect(), call -> {
+                if (call.equals("open") && application.list("new").isEmpty()) {
+                    SharedCounter created = application.create("new").counter("boxes");
+                    application
+                            .transactAsync(tx -> {
                                 old.add(tx, -1);
                                 created.add(tx, 1);
-                            });
-                        }
-                        return method.invoke(client, arguments);
-                    });
+                                return true;
+                            })
+                            .join();
+                }
+            });
 
             Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(60)).writeTo(file);
 
@@ -203,5 +204,42 @@ class BackupTest {
                         .isInstanceOf(IOException.class);
             }
         }
+    }
+
+    @Test
+    void anInterruptedRestoreServesNothingAndCanBeRunAgain() {
+        Set<Long> confirmed;
+        try (var cluster = TestCluster.start(SMALL);
+                var tellers = new Tellers(cluster.connect(), 6)) {
+            tellers.finishWithoutFailures();
+            confirmed = tellers.confirmed();
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(SMALL);
+                Hawser early =
+                        restored.builder().deadline(Duration.ofSeconds(1)).connect()) {
+            var blocks = new AtomicLong();
+            Hawser dying = spying(restored.connect(), call -> {
+                if (call.equals("transactAsync") && blocks.incrementAndGet() == 4) {
+                    throw new IllegalStateException("killed");
+                }
+            });
+            assertThatThrownBy(() -> Restorer.restore(file, () -> dying)).hasMessage("killed");
+            assertThatThrownBy(() -> early.open("branch/0")).hasMessageContaining("hawser restore");
+            restored.restartServer(1);
+
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            assertThat(Tellers.audit(restored.connect())).isEqualTo(confirmed);
+        }
+    }
+
+    /** Returns a client that names each of its methods to the listener before it runs it. */
+    private static Hawser spying(Hawser client, Consumer<String> beforeCall) {
+        return (Hawser) Proxy.newProxyInstance(
+                Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, (proxy, method, arguments) -> {
+                    beforeCall.accept(method.getName());
+                    return method.invoke(client, arguments);
+                });
     }
 }

@@ -133,6 +133,19 @@ class DirectoryTest {
     }
 
     @Test
+    void anEmptyStandInLetsTheGroupsStartWithoutForce() {
+        var site = Site.ofThree();
+        site.create(1, "yard");
+        site.crash(1, 2, 3);
+        site.wipe(1);
+
+        List.of(1, 2, 3).forEach(site::start);
+
+        assertThat(site.settle().problems()).isEmpty();
+        assertThat(site.list(1)).containsExactly("yard");
+    }
+
+    @Test
     void aForcedDirectoryGoesOnFromTheNewestCopyAndReusesNoShareId() {
         var site = Site.running(1, 3, "", "", "");
         site.create(2, "yard", "berth");
