@@ -4,6 +4,7 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.Folders;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.Json;
@@ -83,6 +84,12 @@ class ChangingMachinesTest {
             assertThat(hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded())
                     .contains("All is well");
             List.of(1, 2, 3).forEach(cluster::crashServer);
+            Folders.delete(cluster.folder().config(3).data());
+            cluster.startServer(3);
+            assertThat(hawser("status", "-c", cluster.address(3), "--timeout", 3)
+                            .failed())
+                    .contains("Cannot connect", "not found its cluster");
+            cluster.crashServer(3);
             List.of(1, 2).forEach(cluster::startServer);
 
             Ran status = hawser("status", "-c", cluster.addresses());

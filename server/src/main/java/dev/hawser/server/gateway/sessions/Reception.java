@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reception {
     static final Problem DRAINING = new Problem(Code.TRY_ELSEWHERE, "the gateway is shutting down");
     static final Problem CUT_OFF = new Problem(Code.TRY_ELSEWHERE, "the gateway can reach no group's leader");
+    static final Problem NO_CLUSTER = new Problem(Code.TRY_ELSEWHERE, "the server has not found its cluster yet");
     static final Problem FULL = new Problem(Code.TRY_ELSEWHERE, "the gateway has as many sessions as it may");
 
     private final int maxSessions;
@@ -30,7 +31,10 @@ public final class Reception {
         if (draining) {
             return DRAINING;
         }
-        return catalog.cluster() == 0 || !hub.isInTouch() ? CUT_OFF : null;
+        if (catalog.cluster() == 0) {
+            return NO_CLUSTER;
+        }
+        return hub.isInTouch() ? null : CUT_OFF;
     }
 
     public void startDraining() {
