@@ -28,8 +28,8 @@ reads the directory through group 0's log, and it cannot be given that group aga
 only on a fresh read, or a leader with an old copy would undo a finished move.
 
 **A fence waits for the birth to be plausible.** A new group refuses ids up to the highest birth fenced before it, so one birth from the far future would
-close every later group for good. A birth may lead the server's own clock by a second. One that leads by more is given five seconds, because a server that
-has just started may not have heard the time, and is then refused.
+close every later group for good. A birth that leads the server's own clock is given five seconds, because a server that has just started may
+not have heard the time, and is then refused.
 
 ## What was wrong
 
@@ -37,6 +37,7 @@ has just started may not have heard the time, and is then refused.
   group in common. The planner now searches for a chain of groups.
 - *"The disk has failed" came only from the write-ahead log.* A new server with a full disk could not save the directory, so started no replica, so never
   wrote to its log, and the status called it healthy. A failed save now counts, and no replica is sent to such a server.
+- *A birth was allowed to lead the clock by a second.* The simulation showed that a forged resolve then shut honest ids out of new groups.
 - *A gateway that reached no leader welcomed nobody*, so `status` and `force-rejoin` were out of reach exactly when they were needed. Hence the operator's
   hello. Its first version also let a server that had not found its cluster take the session, and `status --wait` failed on a starting cluster.
 - *Clients learned the gateways only when they connected.* In the first drill below, servers 1 and 3 were replaced, and then 2 was restarted. The clients on 2 knew
