@@ -46,6 +46,10 @@ final class Tail {
         from += count;
         if (bytes.length > MIN_BYTES && byteCount() < bytes.length / 4) {
             move(0);
+        } else if (count > 0) {
+            // Lets go of the dropped entries' packets, in a copy since lanes may still be reading them.
+            packets = packets.clone();
+            Arrays.fill(packets, 0, from, null);
         }
     }
 

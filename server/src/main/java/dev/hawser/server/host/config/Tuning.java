@@ -9,8 +9,11 @@ import java.util.concurrent.TimeUnit;
 public record Tuning(StoreSettings store, GatewaySettings gateway) {
     private static final int MAX_RETENTION_SECONDS = 30 * 24 * 3600;
 
-    /** A tail takes up to four times its size while it grows, and the rest of the server needs room too. */
-    private static final int HEAP_PER_TAIL_BYTE = 12;
+    /**
+     * A tail takes several times its size while it grows, a stalled session holds an older one, and the rest of the
+     * server needs room too.
+     */
+    private static final int HEAP_PER_TAIL_BYTE = 32;
 
     static Tuning from(Settings settings, int maxConnections) {
         StoreSettings store = StoreSettings.DEFAULT;
