@@ -6,6 +6,7 @@ import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Cursor;
+import dev.hawser.kernel.keys.Prefetch;
 import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
@@ -30,6 +31,9 @@ final class LiveShare {
         /** It was adrift, and the next frame brings a new copy. */
         REJOINING
     }
+
+    /** Few enough that all they touch stays in the cache until it is used. */
+    private static final int CHANGES_PER_PREFETCH = 64;
 
     final ShareHandle handle;
     Standing standing = Standing.JOINING;
@@ -72,17 +76,16 @@ final class LiveShare {
         }
         TreeEditor<byte[]> objects = staged != null ? staged : copy.tree().edit();
         staged = objects;
-        if (section.kind() != Section.Kind.ENTRIES) {
-            stagedCatchUp = true;
-            apply(section.data(), objects);
-            return 0;
-        }
+        List<Change> changes = new ArrayList<>();
         long time = 0;
-        for (ByteReader in = section.data().reader(); in.hasMore(); ) {
-            LogEntry entry = LogEntry.read(in);
-            time = entry.time();
-            invariant(stagedCatchUp || time > viewTime, "an entry at %d comes after the view at %d", time, viewTime);
-            apply(entry.changes(), objects);
+        if (section.kind() == Section.Kind.ENTRIES) {
+            time = readEntries(section.data(), viewTime, changes);
+        } else {
+            stagedCatchUp = true;
+            readChanges(section.data(), changes);
+        }
+        for (int from = 0; from < changes.size(); from += CHANGES_PER_PREFETCH) {
+            apply(changes.subList(from, Math.min(changes.size(), from + CHANGES_PER_PREFETCH)), objects);
         }
         return time;
     }
@@ -109,9 +112,32 @@ final class LiveShare {
         stagedDoubts = false;
     }
 
-    private void apply(Slice changes, TreeEditor<byte[]> objects) {
-        for (ByteReader in = changes.reader(); in.hasMore(); ) {
-            Change change = Change.read(in);
+    /** Collects the changes of some log entries, and returns the time of the last. */
+    private long readEntries(Slice entries, long viewTime, List<Change> changes) {
+        long time = 0;
+        for (ByteReader in = entries.reader(); in.hasMore(); ) {
+            LogEntry entry = LogEntry.read(in);
+            time = entry.time();
+            invariant(stagedCatchUp || time > viewTime, "an entry at %d comes after the view at %d", time, viewTime);
+            readChanges(entry.changes(), changes);
+        }
+        return time;
+    }
+
+    private static void readChanges(Slice encoded, List<Change> changes) {
+        for (ByteReader in = encoded.reader(); in.hasMore(); ) {
+            changes.add(Change.read(in));
+        }
+    }
+
+    private void apply(List<Change> changes, TreeEditor<byte[]> objects) {
+        // A first copy comes in key order, along a path that is in the cache already.
+        if (standing == Standing.CURRENT) {
+            var prefetch = new Prefetch<byte[]>(object -> object);
+            changes.forEach(change -> prefetch.add(objects, change.key()));
+            prefetch.finish();
+        }
+        for (Change change : changes) {
             stagedDoubts |= change.key().isReserved();
             if (change instanceof Change.Delete) {
                 objects.remove(change.key());

@@ -1,38 +1,52 @@
 package dev.hawser.kernel.keys;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The sorted keys of one tree node, in one array that never changes.
  *
  * <p>A search then touches a few neighbouring cache lines instead of an object per key, and copies of a node share the
- * array for as long as only values change. The layout is {@code count + 1} offsets of two bytes each, then the keys.
- * The first offset is thus also the size of the offset table.
+ * array for as long as only values change. Neighbours mostly differ in their last bytes, so a prefix that they all have
+ * is kept once. The layout is the count, {@code count + 1} offsets, the prefix, and each key's suffix. The numbers take
+ * two bytes each. The first offset is thus also the end of the prefix.
  */
 final class PackedKeys {
-    static final byte[] NONE = {0, 2};
+    static final byte[] NONE = {0, 0, 0, 4};
 
     private PackedKeys() {}
 
     static int count(byte[] packed) {
-        return offset(packed, 0) / 2 - 1;
+        return number(packed, 0);
     }
 
     static byte[] get(byte[] packed, int index) {
-        return Arrays.copyOfRange(packed, offset(packed, index), offset(packed, index + 1));
+        int prefixBytes = prefixBytes(packed);
+        int suffixBytes = suffixBytes(packed, index, index + 1);
+        byte[] key = new byte[prefixBytes + suffixBytes];
+        System.arraycopy(packed, prefixStart(packed), key, 0, prefixBytes);
+        System.arraycopy(packed, offset(packed, index), key, prefixBytes, suffixBytes);
+        return key;
     }
 
     static int compare(byte[] packed, int index, byte[] key) {
-        return Arrays.compareUnsigned(packed, offset(packed, index), offset(packed, index + 1), key, 0, key.length);
+        int order = comparePrefix(packed, key);
+        return order != 0 ? order : compareSuffix(packed, index, key, prefixBytes(packed));
     }
 
     /** Searches from the index {@code first} on, with the result of {@link Arrays#binarySearch(int[], int)}. */
     static int search(byte[] packed, int first, byte[] key) {
         int low = first;
         int high = count(packed) - 1;
+        int prefixOrder = comparePrefix(packed, key);
+        if (prefixOrder != 0) {
+            return -(prefixOrder > 0 ? low : high + 1) - 1;
+        }
+        int prefixBytes = prefixBytes(packed);
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int order = compare(packed, middle, key);
+            int order = compareSuffix(packed, middle, key, prefixBytes);
             if (order == 0) {
                 return middle;
             } else if (order < 0) {
@@ -46,7 +60,12 @@ final class PackedKeys {
 
     static byte[] insert(byte[] packed, int index, byte[] key) {
         int count = count(packed);
-        return new Builder(count + 1, packed.length + 2 + key.length)
+        if (comparePrefix(packed, key) != 0) {
+            List<byte[]> keys = unpack(packed, 0, count);
+            keys.add(index, key);
+            return pack(keys);
+        }
+        return Builder.withPrefixOf(packed, count + 1, suffixBytes(packed, 0, count) + key.length - prefixBytes(packed))
                 .add(packed, 0, index)
                 .add(key)
                 .add(packed, index, count)
@@ -55,64 +74,133 @@ final class PackedKeys {
 
     static byte[] remove(byte[] packed, int index) {
         int count = count(packed);
-        return new Builder(count - 1, packed.length - bytesOf(packed, index, index + 1))
+        int suffixBytes = suffixBytes(packed, 0, count) - suffixBytes(packed, index, index + 1);
+        return Builder.withPrefixOf(packed, count - 1, suffixBytes)
                 .add(packed, 0, index)
                 .add(packed, index + 1, count)
                 .packed;
     }
 
     static byte[] slice(byte[] packed, int from, int to) {
-        return new Builder(to - from, 2 + bytesOf(packed, from, to)).add(packed, from, to).packed;
+        return pack(unpack(packed, from, to));
     }
 
     static byte[] concat(byte[] left, byte[] right) {
-        return new Builder(count(left) + count(right), left.length + right.length - 2)
-                .add(left, 0, count(left))
-                .add(right, 0, count(right))
-                .packed;
+        List<byte[]> keys = unpack(left, 0, count(left));
+        keys.addAll(unpack(right, 0, count(right)));
+        return pack(keys);
     }
 
-    private static int bytesOf(byte[] packed, int from, int to) {
-        return 2 * (to - from) + offset(packed, to) - offset(packed, from);
+    private static List<byte[]> unpack(byte[] packed, int from, int to) {
+        List<byte[]> keys = new ArrayList<>(to - from + 1);
+        for (int index = from; index < to; index++) {
+            keys.add(get(packed, index));
+        }
+        return keys;
+    }
+
+    /** Packs at least one key, with the longest prefix. An inner node's first key may be out of order, so all are looked at. */
+    private static byte[] pack(List<byte[]> keys) {
+        byte[] first = keys.get(0);
+        int prefixBytes = first.length;
+        int keyBytes = 0;
+        for (byte[] key : keys) {
+            int mismatch = Arrays.mismatch(first, key);
+            prefixBytes = mismatch < 0 ? prefixBytes : Math.min(prefixBytes, mismatch);
+            keyBytes += key.length;
+        }
+        var builder = new Builder(first, 0, prefixBytes, keys.size(), keyBytes - keys.size() * prefixBytes);
+        keys.forEach(builder::add);
+        return builder.packed;
+    }
+
+    /** Returns 0 if the key starts with the prefix, and otherwise how all the packed keys compare with it. */
+    private static int comparePrefix(byte[] packed, byte[] key) {
+        int keyEnd = Math.min(key.length, prefixBytes(packed));
+        return Arrays.compareUnsigned(packed, prefixStart(packed), offset(packed, 0), key, 0, keyEnd);
+    }
+
+    /** Suffixes mostly differ within a byte or two, where a plain loop beats the set-up of {@link Arrays#mismatch}. */
+    private static int compareSuffix(byte[] packed, int index, byte[] key, int prefixBytes) {
+        int start = offset(packed, index);
+        int length = offset(packed, index + 1) - start;
+        int common = Math.min(length, key.length - prefixBytes);
+        for (int i = 0; i < common; i++) {
+            int order = Byte.compareUnsigned(packed[start + i], key[prefixBytes + i]);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return length - (key.length - prefixBytes);
+    }
+
+    private static int prefixStart(byte[] packed) {
+        return tableBytes(count(packed));
+    }
+
+    private static int prefixBytes(byte[] packed) {
+        return offset(packed, 0) - prefixStart(packed);
+    }
+
+    private static int suffixBytes(byte[] packed, int from, int to) {
+        return offset(packed, to) - offset(packed, from);
+    }
+
+    private static int tableBytes(int count) {
+        return 2 * (count + 2);
     }
 
     private static int offset(byte[] packed, int index) {
-        return (packed[2 * index] & 0xFF) << 8 | (packed[2 * index + 1] & 0xFF);
+        return number(packed, index + 1);
+    }
+
+    private static int number(byte[] packed, int position) {
+        return (packed[2 * position] & 0xFF) << 8 | (packed[2 * position + 1] & 0xFF);
     }
 
     private static final class Builder {
         private final byte[] packed;
-        private int offsetsWritten;
+        private final int prefixBytes;
+        private int numbersWritten;
         private int end;
 
-        Builder(int count, int totalBytes) {
-            packed = new byte[totalBytes];
-            end = 2 * (count + 1);
-            writeOffset(end);
+        Builder(byte[] prefixSource, int prefixStart, int prefixBytes, int count, int suffixBytes) {
+            this.prefixBytes = prefixBytes;
+            end = tableBytes(count) + prefixBytes;
+            packed = new byte[end + suffixBytes];
+            System.arraycopy(prefixSource, prefixStart, packed, tableBytes(count), prefixBytes);
+            writeNumber(count);
+            writeNumber(end);
         }
 
+        static Builder withPrefixOf(byte[] other, int count, int suffixBytes) {
+            return new Builder(other, prefixStart(other), prefixBytes(other), count, suffixBytes);
+        }
+
+        /** Adds a whole key, which starts with the prefix. */
         Builder add(byte[] key) {
-            System.arraycopy(key, 0, packed, end, key.length);
-            end += key.length;
-            writeOffset(end);
+            System.arraycopy(key, prefixBytes, packed, end, key.length - prefixBytes);
+            end += key.length - prefixBytes;
+            writeNumber(end);
             return this;
         }
 
+        /** Adds some keys of an array that has the same prefix. */
         Builder add(byte[] source, int from, int to) {
             int start = offset(source, from);
             int length = offset(source, to) - start;
             System.arraycopy(source, start, packed, end, length);
             for (int index = from + 1; index <= to; index++) {
-                writeOffset(end + offset(source, index) - start);
+                writeNumber(end + offset(source, index) - start);
             }
             end += length;
             return this;
         }
 
-        private void writeOffset(int offset) {
-            packed[2 * offsetsWritten] = (byte) (offset >>> 8);
-            packed[2 * offsetsWritten + 1] = (byte) offset;
-            offsetsWritten++;
+        private void writeNumber(int number) {
+            packed[2 * numbersWritten] = (byte) (number >>> 8);
+            packed[2 * numbersWritten + 1] = (byte) number;
+            numbersWritten++;
         }
     }
 }

@@ -1,12 +1,16 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.Prefetch;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.Stored;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Moves old entries from tails into bases, a slice at a time, so that feeds never wait long behind it. A share is
@@ -65,22 +69,34 @@ final class Folder {
                 return true;
             }
             ShareObjects objects = share.objects();
-            for (int done = 0; done < CHANGES_PER_SLICE; ) {
+            List<TimedChange> slice = readSlice();
+            var prefetch = new Prefetch<>(Stored::object);
+            slice.forEach(next -> prefetch.add(objects.objects(), next.change().key()));
+            prefetch.finish();
+            slice.forEach(next -> objects.apply(next.change(), next.time()));
+            if (changes.hasMore() || log.hasMore()) {
+                return false;
+            }
+            objects.forgetDeletesThrough(forgetThrough);
+            share.folded(entries);
+            share.folding = false;
+            return true;
+        }
+
+        private List<TimedChange> readSlice() {
+            List<TimedChange> slice = new ArrayList<>(CHANGES_PER_SLICE);
+            while (slice.size() < CHANGES_PER_SLICE && (changes.hasMore() || log.hasMore())) {
                 if (changes.hasMore()) {
-                    objects.apply(Change.read(changes), time);
-                    done++;
-                } else if (log.hasMore()) {
+                    slice.add(new TimedChange(Change.read(changes), time));
+                } else {
                     LogEntry entry = LogEntry.read(log);
                     time = entry.time();
                     changes = entry.changes().reader();
-                } else {
-                    objects.forgetDeletesThrough(forgetThrough);
-                    share.folded(entries);
-                    share.folding = false;
-                    return true;
                 }
             }
-            return false;
+            return slice;
         }
     }
+
+    private record TimedChange(Change change, long time) {}
 }
