@@ -65,7 +65,7 @@ public final class Footrace {
         if (overList && !onlyReads) {
             appends.addAll(prize);
         }
-        Runnable mend = !onlyReads || dice.chance(0.5) ? keepInTheDark(stage.groupOf(quiet)) : () -> {};
+        Runnable mend = keepInTheDark(stage.groupOf(quiet), !onlyReads || dice.chance(0.3));
 
         for (int left = dice.oneOf(0, BUSY_COMMITS); left > 0; left--) {
             audit.start(leader, Plan.appending(List.of(audit.lists().fresh(busy))), UNTIL_DURABLE);
@@ -94,13 +94,13 @@ public final class Footrace {
         return List.of(subject.draw(dice, audit.uniqueValue()));
     }
 
-    /** A view that waits for the commit would tell the group its time too, so those messages are lost as well. */
-    private Runnable keepInTheDark(int group) {
+    /** Loses the wishes of waiting views, which would tell the group the time, and perhaps the votes too. */
+    private Runnable keepInTheDark(int group, boolean ofVotes) {
         return cluster.meshes()
                 .tap((from, to, parcel) -> to.number() != group
                         || Wiretap.unpack(to, parcel).stream()
-                                .noneMatch(message ->
-                                        message instanceof ToGroup.Ballot || message instanceof ToGroup.Want));
+                                .noneMatch(message -> (ofVotes && message instanceof ToGroup.Ballot)
+                                        || message instanceof ToGroup.Want));
     }
 
     private void finish(CompletableFuture<?> runner) {
