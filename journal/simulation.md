@@ -1,0 +1,106 @@
+# The simulation: what it found, and how we know that it can fail
+
+`docs/simulation.md` says what a run does. All times here are from a machine that others kept busy (load 50 to 115 on 32 cores).
+
+## The first runs were clean, which proved little
+
+The system was written before it had ever run, and the first 2,000 seeds found nothing: 22 s on 10 threads, 119 ms of CPU a
+seed with warm-up. We had expected hundreds of failures. The next 20,000 had 22. So the question became what the simulation
+could not see, and we asked it two ways: by planting bugs, and by measuring coverage.
+
+| Sweep | Seeds | Commits | Faults | Failed | Why |
+|---|---|---|---|---|---|
+| first version | 22,000 | 2,706,044 | 325,213 | 22 | bugs 1 to 4; the storm's bound; the model. Six were replayed; the other messages match those |
+| with an operator, ambushes and rushes | 17,000 | 3,238,965 | 275,621 | 11 | bug 5; the rest were the simulation's own |
+| with coarse clocks, blobs and footraces | 15,000 | 3,504,654 | 242,078 | 1 | bug 6 |
+| after changes for speed | 8,000 | 1,838,672 | 130,921 | 4 | the model |
+| last | 2,500 | 576,475 | 41,893 | 0 | |
+
+The last sweeps ran 8 seeds a second on each thread, each about 7.5 simulated seconds with 230 commits and 17 faults.
+
+## Bugs in the system
+
+None gave a wrong answer. All cost progress.
+
+1. **Each new leader began the wait for parking afresh.** An ordinary handover during a partner's outage held views back for
+   twice the delay, and repeated ones could do so for ever. Parking now goes by cluster time. `ParkingTest` pins it.
+2. **A process that died holding a turn kept it for its whole lease**, up to 10 s. A gateway now ends the turns of a session that
+   has been silent for 1.5 s. `TroubledProcessTest` pins it.
+3. **A loser spun.** While a doubt held a client's view back, turns were granted at once, the body ran again on the same
+   snapshot every 6 ms, and the lease doubled to its maximum within 55 ms. That is how bug 2 came to show. The client now waits for the view.
+4. **A new group never elected a leader** (2 seeds of 20,000). Replication's own tests had just found a livelock of cold starts, and it has not
+   recurred since that fix.
+5. **A forged resolve shut honest ids out of a new group.** The directory fenced births up to a second ahead, and a group added
+   then refused everything born before that. A birth is now fenced only once it has come.
+6. **The fix for bug 1 parked fresh attempts** when cluster time leapt, which cost a waiting transaction its rank. The leader must now
+   also have waited one round of asking on its own clock.
+7. **An honest resolve failed** at a gateway that had yet to hear of a leap of hours in cluster time. It is now left to the directory, which
+   waits. This one came up by chance in a run with a trap planted, and was diagnosed from its message, not replayed.
+
+One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast (more than twice as fast in one
+run with 16 ms ticks). No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
+
+## Where the simulation was wrong
+
+- **The storm's bound** counted transactions. A process gets one share of the turns however many it has in flight, so each of its three waited three rounds,
+  as designed. The bound is now per process, times the process's own threads, and runs from the first run of the body to the decision. For a process with one thread
+  the limit is no higher than before; with three it can be.
+- **Read-only commits in the model** had to match a state as late as the latest confirmed commit to the same collection. But commits on different keys may share a
+  time, or be timed against real time, so that state can hold a write that began later. Each commit confirmed earlier is now tried by itself.
+- **The bound on cluster time** did not allow for coarse clocks, when those were added. It is unchanged for fine ones.
+- Mistakes of set-up: a lane's limit below what a storm has in flight; cutting off the only replica and expecting another gateway to help; growing to fewer
+  groups; a "final" state that later commits followed; judging reads after a commit whose outcome had expired.
+
+## Traps
+
+`traps/run.sh` plants each patch in a scratch copy, runs seeds from 1 until one fails, and checks that this seed passes without the patch. Traps 1 to 14 are the
+variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. Traps 9 and 12 were last run
+by hand, on slightly later code than the others.
+
+| Trap | First seed | Caught as |
+|---|---|---|
+| 1. A no is not logged | 38 | lost commit |
+| 2. A yes is forgotten before all have decided | 210 | lost commit |
+| 3. Prepared attempts expire | 2 | misordered times |
+| 4. Votes are matched by id alone | 3 | the store's own invariant (in an earlier run: refused but applied) |
+| 5. Only groups that know the id are fenced | 2 | aborted read |
+| 6. A closed time from the leader's memory | 1 | torn view |
+| 7. Appends share a mark | 142 | model: ordered against real time |
+| 8. A key's write time is not a maximum | 283 | model: replay differs |
+| 9. Committing below `last` | 9 | misordered times |
+| 10. A "latest" read that ignores marks | 6 | cycle |
+| 11. No read marks | 1 | misordered times |
+| 12. A group that was only read keeps its `last` | 52 | misordered times |
+| 13. Closing past a prepared writer | 1 | the hub's own invariant |
+| 14. A client's birth moves cluster time | 1 | a time that no clock has reached |
+| 15. A read-only commit without a quorum | 211 | model: stale read (earlier: cycle) |
+| 16. `Latest` ignores prepared writers | 30 | understated age |
+| 17. A parked commit is shown in part | 3 | watcher got a split commit |
+| 18. The floor follows one clock | 375 | expired too soon |
+| 19. Bounds ignore prepared adds | 4 | model: bound broken |
+| 20. Forgotten deletes pass validation | 17 | model: replay differs |
+| 21. Turns hold nobody off | 2 | starved in a storm |
+| 22. Nothing is parked | 3 | a bystander is stuck |
+| 23. The log is not synced | 4 | divergent reads |
+| 24. A restarted replica votes at once | 38 | never ready (earlier: lost commit) |
+| 25. Four voters commit on two | **none in 1,500** | only replication's `MovingTest` catches it |
+| 26. A net change from behind the horizon | 12 | model: replay differs |
+
+### What the survivors taught
+
+At first 2, 7, 12, 16 and 25 survived 1,500 seeds each.
+
+- **Good clocks hide bad logic.** Every parcel carries its sender's clock, and a round of replication takes hundreds of microseconds, so a later commit nearly always gets a later
+  time whatever the protocol does. Leaps and drift don't help, since everyone follows the fastest clock. What does is a clock that stands still. With ticks of 4 or 16 ms, 12 fell at seed 127.
+- 7 and 16 survived that too. We added an act that aims at the window (`Footrace`), and they survived again. The trace showed why: the sender's own view waits for its commit, and the
+  gateway's `Want` tells the quiet group the time before any rival can arrive. With those messages lost as well, both fell.
+- 7 also needed a new check. Replaying in time order can't see that the times are against real time, so the model now demands that such pairs commute.
+- 12 came back to life when leaders began to pull their clocks up to a commit's time before logging it, which makes the rule redundant. The patch now removes both.
+- 2 needed an outage that outlasts the long retention.
+- 25 needs a partition within the few milliseconds for which a move leaves a change of members uncommitted. Faults don't aim there yet.
+
+## Coverage
+
+JaCoCo over 1,000 seeds, before blobs and waiting takes were added: lines missed were 12 of 1,421 in the store, 6 of 557 in the hub, 15 of 459 in frames, 54 of 1,063 in the replica and
+105 of 832 in the client's transactions. The misses were mostly size limits, access control, the blocking API, `awaitChange`, frames in several parts, paced checkpoints, a checkpoint found corrupt while
+being served, and `force-rejoin`. We added workload or faults for `awaitChange`, large values, pacing and corruption under a running server, and did not measure again.
