@@ -37,8 +37,7 @@ None gave a wrong answer. All cost progress.
 7. **An honest resolve failed** at a gateway that had yet to hear of a leap of hours in cluster time. It is now left to the directory, which
    waits. This one came up by chance in a run with a trap planted, and was diagnosed from its message, not replayed.
 
-One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast (more than twice as fast in one
-run with 16 ms ticks). No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
+One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 
 ## Where the simulation was wrong
 
