@@ -29,6 +29,7 @@
     <module>simulation</module>
     <module>torture</module>
     <module>bench</module>
+    <module>web</module>
     <module>cli</module>
   </modules>
 

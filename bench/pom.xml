@@ -32,5 +32,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
+      <artifactId>hawser-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

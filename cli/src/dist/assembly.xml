@@ -24,6 +24,11 @@
       <directory>src/dist/etc</directory>
       <outputDirectory>etc</outputDirectory>
     </fileSet>
+    <fileSet>
+      <!-- It is there once web/build has run, as it does in the tests. -->
+      <directory>../web/console/dist</directory>
+      <outputDirectory>console</outputDirectory>
+    </fileSet>
   </fileSets>
 
   <dependencySets>

@@ -1,5 +1,6 @@
 package dev.hawser.bench;
 
+import dev.hawser.bench.harbour.Harbour;
 import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.report.Report;
@@ -8,6 +9,8 @@ import dev.hawser.bench.run.PartResult;
 import dev.hawser.bench.run.PartSettings;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -36,11 +39,25 @@ public final class DemoCommand implements Callable<Integer> {
             description = "How long the port works.")
     private int durationSeconds = 24;
 
+    @Option(
+            names = "--serve",
+            description =
+                    "Keep a smaller port working until Ctrl-C, and serve its planner console to a browser. Building the console needs Node.")
+    private boolean serve;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "Where --serve listens, if that is free.")
+    private int port = 7480;
+
     @Spec
     private @Nullable CommandSpec spec;
 
     @Override
-    public Integer call() {
+    public Integer call() throws Exception {
+        var narrator = new Narrator(Objects.requireNonNull(spec).commandLine().getOut());
+        return serve ? serveConsole(narrator) : tellStory(narrator);
+    }
+
+    private int tellStory(Narrator narrator) {
         String run = "demo-" + ProcessHandle.current().pid();
         var plan = new Plan(
                 run,
@@ -52,13 +69,29 @@ public final class DemoCommand implements Callable<Integer> {
                 Math.max(1, durationSeconds),
                 Plan.Fault.KILL_SERVER,
                 1);
-        var narrator = new Narrator(Objects.requireNonNull(spec).commandLine().getOut());
-        narrator.onNews("Starting three servers, each a process with its own log on disk");
-        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).jvmOptions("-Xmx1g"))) {
+        try (var cluster = startCluster(narrator)) {
             Report report = runPort(plan, cluster, narrator);
             narrator.giveVerdict(report);
             return report.isClean() ? 0 : 1;
         }
+    }
+
+    private int serveConsole(Narrator narrator) throws Exception {
+        // The launcher builds the console, and says here where it is.
+        Path console = Path.of(System.getProperty("hawser.console", "web/console/dist"));
+        if (!Files.exists(console.resolve("index.html"))) {
+            throw new IllegalStateException("There is no console in " + console
+                    + ", as this copy was built without Node. The demo works without --serve.");
+        }
+        try (var cluster = startCluster(narrator)) {
+            narrator.onNews("FAILED: " + new Harbour(cluster, narrator::onNews).serve(console, port));
+            return 1;
+        }
+    }
+
+    private static LocalCluster startCluster(Narrator narrator) {
+        narrator.onNews("Starting three servers, each a process with its own log on disk");
+        return LocalCluster.start(ClusterPlan.servers(3).jvmOptions("-Xmx1g"));
     }
 
     private static Report runPort(Plan plan, LocalCluster cluster, Narrator narrator) {

@@ -1,0 +1,126 @@
+import { NO_BYTES, readFields } from '../kernel/fields.js';
+import { type Key, keyOfBytes, keyOfText, textOfKey, withPrefix } from '../kernel/keys.js';
+import type { Where, Write } from '../kernel/writes.js';
+import type { Transaction } from '../transaction/draft.js';
+import { checkedKey, Kind } from '../values/collection-keys.js';
+import { decodeObject } from '../values/objects.js';
+import type { ReadContext } from '../view/snapshot.js';
+import { SharedCollection, type Update } from './collection.js';
+
+/** A list whose elements have ids. Inserts, moves and removals name their neighbours, and read nothing. */
+export class SharedList<V> extends SharedCollection {
+  /** @internal */
+  constructor(share: string, name: string) {
+    super(share, name, Kind.list);
+  }
+
+  append(tx: Transaction, id: string, value: V): void {
+    this.#insert(tx, id, value, 'last', '');
+  }
+
+  /** If the anchor is gone by the commit, the element goes last. */
+  insertBefore(tx: Transaction, anchor: string, id: string, value: V): void {
+    this.#insert(tx, id, value, 'before', anchor);
+  }
+
+  insertAfter(tx: Transaction, anchor: string, id: string, value: V): void {
+    this.#insert(tx, id, value, 'after', anchor);
+  }
+
+  /** If the element or the anchor is gone by the commit, nothing happens. */
+  moveBefore(tx: Transaction, id: string, anchor: string): void {
+    tx.writer(this.share).write(this.#placing(id, 'before', anchor, true));
+  }
+
+  moveAfter(tx: Transaction, id: string, anchor: string): void {
+    tx.writer(this.share).write(this.#placing(id, 'after', anchor, true));
+  }
+
+  remove(tx: Transaction, id: string): void {
+    tx.writer(this.share).write({ kind: 'delete', key: this.#valueKey(id) });
+    tx.writer(this.share).write({ kind: 'unplace', key: this.prefix, element: this.#element(id) });
+  }
+
+  get(context: ReadContext, id: string): V | undefined {
+    return this.getObject(context, this.#valueKey(id));
+  }
+
+  /** Puts a new value under an id that is in the list, and returns false if it is not. */
+  replace(tx: Transaction, id: string, value: V): boolean {
+    if (!tx.reader(this.share).get(this.#valueKey(id))) return false;
+    this.putObject(tx, this.#valueKey(id), value);
+    return true;
+  }
+
+  update(tx: Transaction, id: string, update: Update<V>): void {
+    this.updateObject(tx, this.#valueKey(id), update);
+  }
+
+  ids(context: ReadContext): string[] {
+    const order = this.stored(context, withPrefix(this.prefix + 'p')).map(({ object }) => elementIn(object));
+    for (const write of context.reader(this.share).writesTo(this.prefix)) replay(order, write);
+    return order.map(textOfKey);
+  }
+
+  /** Returns the values by id, in the list's order. */
+  entries(context: ReadContext): Map<string, V> {
+    const objects = new Map(
+      this.stored(context, withPrefix(this.prefix + 'v')).map(({ key, object }) => [key, object]),
+    );
+    const entries = new Map<string, V>();
+    for (const id of this.ids(context)) {
+      const object = objects.get(this.#valueKey(id));
+      if (object) entries.set(id, decodeObject(object));
+    }
+    return entries;
+  }
+
+  size(context: ReadContext): number {
+    return this.ids(context).length;
+  }
+
+  #insert(tx: Transaction, id: string, value: V, where: Where, anchor: string): void {
+    const place = this.#placing(id, where, anchor, false);
+    this.putObject(tx, this.#valueKey(id), value);
+    tx.writer(this.share).write(place);
+  }
+
+  #placing(id: string, where: Where, anchor: string, moveOnly: boolean): Write {
+    return {
+      kind: 'place',
+      key: this.prefix,
+      element: this.#element(id),
+      where,
+      anchor: this.#element(anchor),
+      moveOnly,
+    };
+  }
+
+  #valueKey(id: string): Key {
+    return checkedKey(`${this.prefix}v${keyOfText(id)}`);
+  }
+
+  #element(id: string): Key {
+    return this.#valueKey(id).slice(this.prefix.length + 1);
+  }
+}
+
+/** The field's first byte is padding, since an id may be empty and a field may not. */
+const elementIn = (position: Uint8Array): Key => keyOfBytes((readFields(position).get('e') ?? NO_BYTES).subarray(1));
+
+/** Does to an order what the leader will do. Only the leader needs to know how positions are numbered. */
+function replay(order: Key[], write: Write): void {
+  if (write.kind !== 'place' && write.kind !== 'unplace') return;
+  const at = order.indexOf(write.element);
+  if (write.kind === 'unplace') {
+    if (at >= 0) order.splice(at, 1);
+    return;
+  }
+  const isAnchored = write.where === 'before' || write.where === 'after';
+  const hasAnchor = isAnchored && order.includes(write.anchor);
+  if (hasAnchor && write.anchor === write.element) return;
+  if (write.moveOnly && (at < 0 || (isAnchored && !hasAnchor))) return;
+  if (at >= 0) order.splice(at, 1);
+  const end = write.where === 'first' ? 0 : order.length;
+  order.splice(hasAnchor ? order.indexOf(write.anchor) + (write.where === 'after' ? 1 : 0) : end, 0, write.element);
+}

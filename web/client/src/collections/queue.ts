@@ -1,0 +1,43 @@
+import type { Transaction } from '../transaction/draft.js';
+import { Kind } from '../values/collection-keys.js';
+import { decodeObject, encodeObject } from '../values/objects.js';
+import type { ReadContext } from '../view/snapshot.js';
+import { SharedCollection } from './collection.js';
+
+/** A queue in the order of commits. Appending reads nothing. */
+export class SharedQueue<V> extends SharedCollection {
+  /** @internal */
+  constructor(share: string, name: string) {
+    super(share, name, Kind.queue);
+  }
+
+  append(tx: Transaction, value: V): void {
+    tx.writer(this.share).write({ kind: 'append', key: this.prefix, object: encodeObject(value) });
+  }
+
+  peek(context: ReadContext): V | undefined {
+    const [head] = this.stored(context, this.range, 1);
+    return head && decodeObject<V>(head.object);
+  }
+
+  /** Removes and returns the first value, if there is one. */
+  poll(tx: Transaction): V | undefined {
+    const [head] = this.stored(tx, this.range, 1);
+    if (!head) return undefined;
+    tx.writer(this.share).write({ kind: 'delete', key: head.key });
+    return decodeObject<V>(head.object);
+  }
+
+  /** Removes and returns the first value. If there is none, the transaction waits for one, until its deadline. */
+  take(tx: Transaction): V {
+    return this.poll(tx) ?? tx.awaitChange();
+  }
+
+  values(context: ReadContext): V[] {
+    return this.stored(context).map(({ object }) => decodeObject(object));
+  }
+
+  size(context: ReadContext): number {
+    return this.stored(context).length;
+  }
+}

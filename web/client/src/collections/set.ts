@@ -1,0 +1,41 @@
+import { NO_BYTES } from '../kernel/fields.js';
+import type { Key } from '../kernel/keys.js';
+import type { Transaction } from '../transaction/draft.js';
+import { checkedKey, type KeyCodec, Kind } from '../values/collection-keys.js';
+import type { ReadContext } from '../view/snapshot.js';
+import { SharedCollection } from './collection.js';
+
+/** An ordered set. Adding and deleting read nothing, and so never conflict. */
+export class SharedSet<E> extends SharedCollection {
+  readonly #codec: KeyCodec<E>;
+
+  /** @internal */
+  constructor(share: string, name: string, codec: KeyCodec<E>) {
+    super(share, name, Kind.set + codec.variant);
+    this.#codec = codec;
+  }
+
+  has(context: ReadContext, element: E): boolean {
+    return context.reader(this.share).get(this.#encode(element)) !== undefined;
+  }
+
+  add(tx: Transaction, element: E): void {
+    tx.writer(this.share).write({ kind: 'put', key: this.#encode(element), object: NO_BYTES });
+  }
+
+  delete(tx: Transaction, element: E): void {
+    tx.writer(this.share).write({ kind: 'delete', key: this.#encode(element) });
+  }
+
+  values(context: ReadContext): E[] {
+    return this.stored(context).map(({ key }) => this.#codec.decode(key.slice(this.prefix.length)));
+  }
+
+  size(context: ReadContext): number {
+    return this.stored(context).length;
+  }
+
+  #encode(element: E): Key {
+    return checkedKey(this.prefix + this.#codec.encode(element));
+  }
+}

@@ -1,0 +1,32 @@
+import { Moment } from './moment.js';
+
+const REMEMBERED = 256;
+
+/** Remembers when recent probes were sent, which gives snapshots their age and turns their lease. */
+export class Probes {
+  /** The recent time to the gateway and back. */
+  roundTripMs = 0;
+
+  readonly #sentAt = new Map<number, Moment>();
+  #latest = 0;
+
+  get msSinceLatest(): number {
+    return this.sentAt(this.#latest)?.elapsedMs() ?? Infinity;
+  }
+
+  /** Numbers a probe that is about to be sent. Numbers keep rising from one session to the next. */
+  next(): number {
+    this.#sentAt.set(++this.#latest, new Moment());
+    this.#sentAt.delete(this.#latest - REMEMBERED);
+    return this.#latest;
+  }
+
+  sentAt(probe: number): Moment | undefined {
+    return this.#sentAt.get(probe);
+  }
+
+  onAnswered(probe: number): void {
+    const sampleMs = this.sentAt(probe)?.elapsedMs() ?? this.roundTripMs;
+    this.roundTripMs = this.roundTripMs === 0 ? sampleMs : (3 * this.roundTripMs + sampleMs) / 4;
+  }
+}

@@ -1,0 +1,81 @@
+import { errorFor, RefusedError } from '../errors.js';
+import type { Question } from '../wire/to-gateway.js';
+import type { Incoming, Problem } from '../wire/to-process.js';
+import type { Connection } from './connection.js';
+
+interface Replies {
+  open: Incoming<'opened'>;
+  listShares: Incoming<'shareNames'>;
+  resolve: Incoming<'resolved'>;
+  admin: Incoming<'adminReply'>;
+}
+
+type Reply = Replies[keyof Replies];
+
+interface Request {
+  readonly question: Question;
+  readonly onEnd: (reply: Reply | Error) => void;
+  isDueAgain: boolean;
+}
+
+const PASSING_PROBLEMS: Problem['code'][] = ['overloaded', 'unavailable', 'tryElsewhere'];
+
+/** The requests that await their one reply. Each is repeated in every new session, and after a passing problem. */
+export class Requests {
+  readonly #byNumber = new Map<number, Request>();
+  #lastNumber = 0;
+
+  constructor(private readonly connection: Connection) {}
+
+  /** Calls back before the next message is handled, which a promise would not. Returns the request's number. */
+  send<Q extends Question>(question: Q, onEnd: (reply: Replies[Q['kind']] | Error) => void): number {
+    const request = (this.#lastNumber = (this.#lastNumber % 0x7fffffff) + 1);
+    this.#byNumber.set(request, { question, onEnd: onEnd as Request['onEnd'], isDueAgain: false });
+    this.connection.send({ ...question, request });
+    return request;
+  }
+
+  ask<Q extends Question>(question: Q, timeoutMs: number): Promise<Replies[Q['kind']]> {
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => this.#end(request, this.connection.timeoutError('The request')), timeoutMs);
+      const request = this.send(question, (reply) => {
+        clearTimeout(timer);
+        if (reply instanceof Error) reject(reply);
+        else resolve(reply);
+      });
+      if (this.connection.state === 'closed') this.onTick();
+    });
+  }
+
+  onWelcome(): void {
+    for (const request of this.#byNumber.values()) request.isDueAgain = true;
+    this.onTick();
+  }
+
+  onTick(): void {
+    for (const [number, request] of this.#byNumber) {
+      if (this.connection.state === 'closed') {
+        this.#end(number, new RefusedError(this.connection.refusal()));
+      } else if (request.isDueAgain) {
+        request.isDueAgain = false;
+        this.connection.send({ ...request.question, request: number });
+      }
+    }
+  }
+
+  onReply(reply: Reply | Incoming<'failed'>): void {
+    if (reply.kind !== 'failed') return this.#end(reply.request, reply);
+    const request = this.#byNumber.get(reply.request);
+    if (request && request.question.kind !== 'admin' && PASSING_PROBLEMS.includes(reply.problem.code)) {
+      request.isDueAgain = true;
+    } else {
+      this.#end(reply.request, errorFor(reply.problem));
+    }
+  }
+
+  #end(number: number, reply: Reply | Error): void {
+    const request = this.#byNumber.get(number);
+    this.#byNumber.delete(number);
+    request?.onEnd(reply);
+  }
+}

@@ -1,0 +1,32 @@
+/** As much of a WebSocket as the client needs. A browser's fits, and so does that of the package `ws`. */
+export interface Socket {
+  binaryType: string;
+  addEventListener(type: 'open' | 'close' | 'error', listener: () => void): void;
+  addEventListener(type: 'message', listener: (event: { data: unknown }) => void): void;
+  send(packet: Uint8Array<ArrayBuffer>): void;
+  close(): void;
+  /** `ws` has this, and without it keeps a dead link, and so the process, for 30 s. */
+  terminate?(): void;
+}
+
+export type SocketOpener = (url: string) => Socket;
+
+/** Finds the platform's WebSocket. Node has one from version 22. */
+export async function defaultOpener(): Promise<SocketOpener> {
+  if (typeof WebSocket !== 'undefined') return (url) => new WebSocket(url);
+  const fallback = 'ws'; // In a variable, so that bundlers leave it alone.
+  try {
+    const ws = await import(/* @vite-ignore */ /* webpackIgnore: true */ fallback);
+    return (url) => new ws.WebSocket(url);
+  } catch (cause) {
+    throw new Error("This runtime has no WebSocket. Run 'npm install ws', or use Node 22 or later.", { cause });
+  }
+}
+
+/** Takes `host:port`, or a `ws:` or `wss:` address with or without a path. */
+export function urlOf(address: string): string {
+  const url = new URL(address.includes('://') ? address : `ws://${address}`);
+  if (url.protocol !== 'ws:' && url.protocol !== 'wss:') throw new TypeError(`'${address}' is no WebSocket address.`);
+  if (url.pathname === '/') url.pathname = '/hawser';
+  return url.href;
+}

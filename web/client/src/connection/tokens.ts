@@ -1,0 +1,50 @@
+/** A token, or a function that gives the current one. It is asked again before the token expires. */
+export type TokenSource = string | (() => string | Promise<string>);
+
+const LEAST_GAP_MS = 500;
+const RETRY_MS = 2000;
+const LONGEST_GAP_MS = 30_000;
+
+/** Keeps a fresh token at hand, so that a session never waits for the application. */
+export class Tokens {
+  current = '';
+
+  #dueAtMs = Infinity;
+  #asked = 0;
+  #answered = 0;
+
+  constructor(private readonly source: TokenSource) {}
+
+  async fetch(): Promise<void> {
+    if (typeof this.source === 'string') {
+      this.current = this.source;
+      return;
+    }
+    const asked = ++this.#asked;
+    this.#dueAtMs = performance.now() + RETRY_MS;
+    const token = await this.source();
+    if (asked < this.#answered) return;
+    this.#answered = asked;
+    this.current = token;
+    this.#dueAtMs = performance.now() + Math.max(LEAST_GAP_MS, Math.min(remainingMs(token) / 3, LONGEST_GAP_MS));
+  }
+
+  /** Brings the next fetch forward, as the cluster has rejected the token. */
+  onRejected(): void {
+    this.#dueAtMs = 0;
+  }
+
+  /** If the source fails, the old token serves until the next try, and its expiry is reported as a refusal. */
+  refreshIfDue(): void {
+    if (performance.now() >= this.#dueAtMs) this.fetch().catch(() => {});
+  }
+}
+
+function remainingMs(jwt: string): number {
+  try {
+    const { exp } = JSON.parse(atob(jwt.split('.')[1]!.replaceAll('-', '+').replaceAll('_', '/')));
+    return typeof exp === 'number' ? exp * 1000 - Date.now() : Infinity;
+  } catch {
+    return Infinity;
+  }
+}

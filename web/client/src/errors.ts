@@ -1,0 +1,85 @@
+import { type Aborted, type RefusalReason, type Refused, refused } from './outcomes.js';
+import type { TransactionId } from './wire/id.js';
+import type { Problem } from './wire/to-process.js';
+
+export class HawserError extends Error {
+  override name = 'HawserError';
+}
+
+/** The transaction was not applied, and never will be. */
+export class AbortedError extends HawserError {
+  override name = 'AbortedError';
+  readonly reason: Aborted['reason'];
+  readonly conflict: Aborted['conflict'];
+
+  constructor({ reason, conflict }: Aborted) {
+    super(
+      `The transaction was aborted: ${reason}${conflict ? ` at ${conflict.key} in share '${conflict.share}'` : ''}.`,
+    );
+    this.reason = reason;
+    this.conflict = conflict;
+  }
+}
+
+/** The cluster was out of reach, or said no, to a transaction or any other request. */
+export class RefusedError extends HawserError {
+  override name = 'RefusedError';
+  readonly reason: RefusalReason;
+
+  constructor({ reason, message }: Refused) {
+    super(message);
+    this.reason = reason;
+  }
+}
+
+/** The transaction may have been applied. Resolve its id before running it again. */
+export class OutcomeUnknownError extends HawserError {
+  override name = 'OutcomeUnknownError';
+
+  constructor(readonly id: TransactionId) {
+    super(`The outcome of transaction ${id} is unknown. Resolve its id.`);
+  }
+}
+
+export class NoSuchShareError extends HawserError {
+  override name = 'NoSuchShareError';
+}
+
+export class ShareNotOpenError extends HawserError {
+  override name = 'ShareNotOpenError';
+
+  constructor(readonly share: string) {
+    super(`Share '${share}' is not open in this snapshot.`);
+  }
+}
+
+/** An object cannot be read for now, because a commit that writes it has long been undecided. */
+export class InDoubtError extends HawserError {
+  override name = 'InDoubtError';
+
+  constructor(
+    readonly share: string,
+    readonly key: string,
+  ) {
+    super(`${key} in share '${share}' belongs to a commit that is in doubt.`);
+  }
+}
+
+const REFUSALS: Record<Problem['code'], RefusalReason> = {
+  malformed: 'invalid',
+  wrongVersion: 'invalid',
+  wrongCluster: 'closed',
+  unauthenticated: 'denied',
+  forbidden: 'denied',
+  noSuchShare: 'invalid',
+  invalid: 'invalid',
+  overloaded: 'overloaded',
+  unavailable: 'unavailable',
+  tryElsewhere: 'unavailable',
+};
+
+export const refusalFor = (problem: Problem): Refused => refused(REFUSALS[problem.code], problem.text);
+
+export function errorFor(problem: Problem): HawserError {
+  return problem.code === 'noSuchShare' ? new NoSuchShareError(problem.text) : new RefusedError(refusalFor(problem));
+}

@@ -1,0 +1,170 @@
+import type { ConnectionState } from './connection/connection.js';
+import { defaultOpener, type SocketOpener, urlOf } from './connection/socket.js';
+import { Tokens, type TokenSource } from './connection/tokens.js';
+import { Engine } from './engine.js';
+import { AbortedError, OutcomeUnknownError, RefusedError } from './errors.js';
+import type { Outcome, Resolution } from './outcomes.js';
+import { Share } from './share.js';
+import type { TransactionOptions } from './transaction/calls.js';
+import type { Transaction } from './transaction/draft.js';
+import type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
+import type { Unsubscribe } from './watch/listeners.js';
+import { LiveQuery } from './watch/live-query.js';
+import { parseId, type TransactionId } from './wire/id.js';
+
+const DEFAULT_DEADLINE_MS = 10_000;
+
+export interface ConnectOptions {
+  /** Needed if the cluster has access control. */
+  readonly token?: TokenSource;
+  /** How long connecting, and later each transaction and request, may take. The default is 10 s. */
+  readonly deadlineMs?: number;
+  /** Opens a WebSocket in your own way, such as with a private certificate authority in Node. */
+  readonly openSocket?: SocketOpener;
+}
+
+/** A connection to a cluster, with a live copy of each open share. One serves a whole page or process. */
+export class Hawser {
+  readonly #engine: Engine;
+  readonly #deadlineMs: number;
+
+  private constructor(engine: Engine, deadlineMs: number) {
+    this.#engine = engine;
+    this.#deadlineMs = deadlineMs;
+  }
+
+  /**
+   * Connects to any of the gateways, and from then on moves between them as needed.
+   *
+   * @param addresses each `host:port`, `ws://…` or `wss://…`, in an array or separated by commas
+   */
+  static async connect(addresses: string | readonly string[], options: ConnectOptions = {}): Promise<Hawser> {
+    const urls = (typeof addresses === 'string' ? addresses.split(',') : addresses).map((one) => urlOf(one.trim()));
+    if (urls.length === 0) throw new TypeError('Give the address of at least one gateway.');
+    const tokens = new Tokens(options.token ?? '');
+    await tokens.fetch();
+    const engine = new Engine(urls, options.openSocket ?? (await defaultOpener()), tokens);
+    const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
+    await engine.connect(deadlineMs);
+    return new Hawser(engine, deadlineMs);
+  }
+
+  get state(): ConnectionState {
+    return this.#engine.connection.state;
+  }
+
+  /** Resolves once the copy holds every commit that was confirmed before the call. Several shares open all or none. */
+  open(name: string): Promise<Share>;
+  open(names: readonly string[]): Promise<Share[]>;
+  open(names: string | readonly string[]): Promise<Share | Share[]> {
+    return this.#open(names, false);
+  }
+
+  /** Opens shares, and first creates those that do not exist. */
+  create(name: string): Promise<Share>;
+  create(names: readonly string[]): Promise<Share[]>;
+  create(names: string | readonly string[]): Promise<Share | Share[]> {
+    return this.#open(names, true);
+  }
+
+  /** Returns the names of the shares that start with the prefix and that the token may read. */
+  async list(prefix = ''): Promise<string[]> {
+    return (await this.#engine.requests.ask({ kind: 'listShares', prefix }, this.#deadlineMs)).names;
+  }
+
+  /** Returns the newest copy of all open shares. It is always consistent, and its age says how stale it may be. */
+  snapshot(): Snapshot {
+    return this.#engine.views.latest;
+  }
+
+  /**
+   * Runs the body on the local copy, and resolves to its value once the commit is durable and visible here.
+   *
+   * The body must be synchronous, and may run more than once, so keep side effects out of it. If it throws, nothing is
+   * written. Any outcome but a commit rejects, with an `AbortedError`, a `RefusedError` or an `OutcomeUnknownError`.
+   */
+  async transact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<T> {
+    const outcome = await this.tryTransact(body, options);
+    switch (outcome.status) {
+      case 'committed':
+        return outcome.value;
+      case 'aborted':
+        throw new AbortedError(outcome);
+      case 'refused':
+        throw new RefusedError(outcome);
+      case 'unknown':
+        throw new OutcomeUnknownError(outcome.id);
+    }
+  }
+
+  /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws. */
+  tryTransact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<Outcome<T>> {
+    return this.#engine.calls.run(body, { ...options, deadlineMs: options.deadlineMs ?? this.#deadlineMs });
+  }
+
+  /** Returns an id to store before its transaction is run, so that the outcome can be resolved after a crash. */
+  newTransactionId(): TransactionId {
+    return this.#engine.ids.mintForLater();
+  }
+
+  /** Finds out what became of a transaction, and makes that final. Ask again if the answer is `unknown`. */
+  async resolve(id: TransactionId): Promise<Resolution> {
+    parseId(id); // Rejects text that is no id, before it is kept to be sent again.
+    try {
+      const { resolution, time } = await this.#engine.requests.ask({ kind: 'resolve', id }, this.#deadlineMs);
+      return resolution === 'committed' ? { status: resolution, time } : { status: resolution };
+    } catch (failure) {
+      if (failure instanceof RefusedError && failure.reason === 'unavailable') return { status: 'unknown' };
+      throw failure;
+    }
+  }
+
+  /** Calls the watcher after each change from now on. One call may stand for several commits, never for part of one. */
+  watch(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
+    let seen = this.snapshot();
+    return this.#engine.viewListeners.add(() => {
+      const changes = { before: seen, after: this.snapshot() };
+      seen = changes.after;
+      if (changes.after.copies !== changes.before.copies) watcher(seen, changes);
+    });
+  }
+
+  /** Gives the listener the query's result now, and again whenever something that the query read has changed. */
+  liveQuery<T>(query: (context: ReadContext) => T, listener: (result: T) => void): Unsubscribe {
+    const live = new LiveQuery(query);
+    let delivered: unknown;
+    const refresh = () => {
+      const result = live.resultIn(this.snapshot());
+      if (!result || result === delivered) return;
+      delivered = result;
+      listener(result.value);
+    };
+    refresh();
+    return this.watch(refresh);
+  }
+
+  /** Calls the listener after each change of `state` from now on. */
+  watchState(listener: (state: ConnectionState) => void): Unsubscribe {
+    let seen = this.state;
+    return this.#engine.tickListeners.add(() => {
+      if (this.state !== seen) listener((seen = this.state));
+    });
+  }
+
+  /** Runs an operator's command, such as `status`, and returns its JSON. It takes the admin right. */
+  async admin<T = unknown>(command: string, parameters: object = {}): Promise<T> {
+    const question = { kind: 'admin', command, json: JSON.stringify(parameters) } as const;
+    return JSON.parse((await this.#engine.requests.ask(question, this.#deadlineMs)).json);
+  }
+
+  /** Ends the connection. Transactions that were sent and not yet answered end as unknown. */
+  close(): void {
+    this.#engine.connection.close('The connection has been closed.');
+  }
+
+  async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
+    await this.#engine.openings.open([names].flat(), create, this.#deadlineMs);
+    const handleOf = (name: string) => new Share(name, () => this.#engine.closeShare(name));
+    return typeof names === 'string' ? handleOf(names) : names.map(handleOf);
+  }
+}

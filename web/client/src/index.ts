@@ -1,0 +1,37 @@
+export type { SharedCollection, SomeFields, Update } from './collections/collection.js';
+export type { SharedCounter } from './collections/counter.js';
+export type { SharedList } from './collections/list.js';
+export { follow, type SharedMap } from './collections/map.js';
+export type { SharedQueue } from './collections/queue.js';
+export type { SharedSet } from './collections/set.js';
+export type { ConnectionState } from './connection/connection.js';
+export type { Socket, SocketOpener } from './connection/socket.js';
+export type { TokenSource } from './connection/tokens.js';
+export {
+  AbortedError,
+  HawserError,
+  InDoubtError,
+  NoSuchShareError,
+  OutcomeUnknownError,
+  RefusedError,
+  ShareNotOpenError,
+} from './errors.js';
+export { type ConnectOptions, Hawser } from './hawser.js';
+export type {
+  Aborted,
+  AbortReason,
+  Committed,
+  Outcome,
+  RefusalReason,
+  Refused,
+  Resolution,
+  Unknown,
+} from './outcomes.js';
+export type { Share } from './share.js';
+export type { TransactionOptions } from './transaction/calls.js';
+export type { Transaction } from './transaction/draft.js';
+export { describeKey } from './values/collection-keys.js';
+export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js';
+export type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
+export type { Unsubscribe } from './watch/listeners.js';
+export type { TransactionId } from './wire/id.js';

@@ -1,0 +1,69 @@
+/** A key's bytes, one to a character. Such strings sort as the bytes do, and can be the keys of a `Map`. */
+export type Key = string;
+
+/** The keys from `from` up to, but not including, `to`. It is never empty. */
+export interface KeyRange {
+  readonly from: Key;
+  readonly to: Key;
+}
+
+export type Span = Key | KeyRange;
+
+export const MAX_KEY_BYTES = 1024;
+
+const encoder = new TextEncoder();
+const decoder = new TextDecoder('utf-8', { ignoreBOM: true });
+
+export const utf8 = (text: string): Uint8Array => encoder.encode(text);
+export const fromUtf8 = (bytes: Uint8Array): string => decoder.decode(bytes);
+
+export function keyOfBytes(bytes: Uint8Array): Key {
+  let key = '';
+  for (const byte of bytes) key += String.fromCharCode(byte);
+  return key;
+}
+
+export function bytesOfKey(key: Key): Uint8Array {
+  const bytes = new Uint8Array(key.length);
+  for (let i = 0; i < key.length; i++) bytes[i] = key.charCodeAt(i);
+  return bytes;
+}
+
+const ASCII = /^[\0-\x7f]*$/;
+
+export const keyOfText = (text: string): Key => (ASCII.test(text) ? text : keyOfBytes(utf8(text)));
+export const textOfKey = (key: Key): string => (ASCII.test(key) ? key : fromUtf8(bytesOfKey(key)));
+
+export const successor = (key: Key): Key => key + '\0';
+export const isReserved = (key: Key): boolean => key.startsWith('\xff');
+
+/** Takes a prefix whose last byte is below FF, as every collection's is. */
+export function withPrefix(prefix: Key): KeyRange {
+  return { from: prefix, to: prefix.slice(0, -1) + String.fromCharCode(prefix.charCodeAt(prefix.length - 1) + 1) };
+}
+
+export const rangeOf = (span: Span): KeyRange =>
+  typeof span === 'string' ? { from: span, to: successor(span) } : span;
+
+export function contains(span: Span, key: Key): boolean {
+  return typeof span === 'string' ? span === key : span.from <= key && key < span.to;
+}
+
+/** Returns the lowest key that is in both spans, if they overlap. */
+export function firstInBoth(one: Span, other: Span): Key | undefined {
+  const [a, b] = [rangeOf(one), rangeOf(other)];
+  const from = a.from > b.from ? a.from : b.from;
+  return from < a.to && from < b.to ? from : undefined;
+}
+
+export function compareBytes(a: Uint8Array, b: Uint8Array): number {
+  const shared = Math.min(a.length, b.length);
+  for (let i = 0; i < shared; i++) {
+    if (a[i] !== b[i]) return a[i]! - b[i]!;
+  }
+  return a.length - b.length;
+}
+
+export function sameBytes(a: Uint8Array | undefined, b: Uint8Array | undefined): boolean {
+  return a === b || (a !== undefined && b !== undefined && a.length === b.length && compareBytes(a, b) === 0);
+}

@@ -1,0 +1,55 @@
+import type { TransactionId } from './wire/id.js';
+
+/**
+ * - `conflict`: it lost to other transactions until its deadline.
+ * - `guardFailed`: the condition of an update did not hold, or its object was absent.
+ * - `outOfBounds`: a counter would have left its bounds.
+ * - `nothingChanged`: it called `awaitChange`, and nothing that it read changed by the deadline.
+ * - `inDoubt`: it needed an object whose latest commit stayed in doubt until the deadline.
+ * - `fenced`: its id was resolved before it could commit.
+ */
+export type AbortReason = 'conflict' | 'guardFailed' | 'outOfBounds' | 'nothingChanged' | 'inDoubt' | 'fenced';
+
+export type RefusalReason = 'unavailable' | 'overloaded' | 'denied' | 'tooLarge' | 'invalid' | 'closed';
+
+export interface Committed<T> {
+  readonly status: 'committed';
+  readonly id: TransactionId;
+  readonly value: T;
+  /** The cluster's time of the commit. It is no date, and only its order matters. */
+  readonly time: number;
+  /** How many times the body ran. */
+  readonly runs: number;
+  /** False if the commit is durable, but had not reached this process's view by the deadline. */
+  readonly visible: boolean;
+}
+
+/** It was not applied, and never will be. */
+export interface Aborted {
+  readonly status: 'aborted';
+  readonly id: TransactionId;
+  readonly reason: AbortReason;
+  /** The object that is to blame, if one is, with its key as `collection/key`. */
+  readonly conflict: { readonly share: string; readonly key: string } | undefined;
+}
+
+/** It was not applied, and trying again later is safe. */
+export interface Refused {
+  readonly status: 'refused';
+  readonly reason: RefusalReason;
+  readonly message: string;
+}
+
+/** It may have been applied. `Hawser.resolve` tells. */
+export interface Unknown {
+  readonly status: 'unknown';
+  readonly id: TransactionId;
+}
+
+export type Outcome<T> = Committed<T> | Aborted | Refused | Unknown;
+
+/** `committed` and `aborted` are final. `expired` means forgotten, and `unknown` that the cluster did not answer. */
+export type Resolution =
+  { readonly status: 'committed'; readonly time: number } | { readonly status: 'aborted' | 'expired' | 'unknown' };
+
+export const refused = (reason: RefusalReason, message: string): Refused => ({ status: 'refused', reason, message });

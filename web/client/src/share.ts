@@ -1,0 +1,47 @@
+import { SharedCounter } from './collections/counter.js';
+import { SharedList } from './collections/list.js';
+import { SharedMap } from './collections/map.js';
+import { SharedQueue } from './collections/queue.js';
+import { SharedSet } from './collections/set.js';
+import { KEY_CODECS, type KeyCodec, type KeyTypes } from './values/collection-keys.js';
+
+/** A named group of collections, of which this process has a live copy. A collection exists once it is used. */
+export class Share {
+  readonly name: string;
+  readonly #close: () => void;
+
+  /** @internal */
+  constructor(name: string, close: () => void) {
+    this.name = name;
+    this.#close = close;
+  }
+
+  /** The type of the keys is part of a map's identity: the same name with other keys is another map. */
+  map<V>(name: string, keys?: 'string' | 'uuid'): SharedMap<string, V>;
+  map<V>(name: string, keys: 'integer'): SharedMap<number, V>;
+  map<V>(name: string, keys: 'bigint'): SharedMap<bigint, V>;
+  map<V>(name: string, keys: keyof KeyTypes = 'string'): SharedMap<unknown, V> {
+    return new SharedMap(this.name, name, KEY_CODECS[keys] as KeyCodec<unknown>);
+  }
+
+  set<Type extends keyof KeyTypes = 'string'>(name: string, elements = 'string' as Type): SharedSet<KeyTypes[Type]> {
+    return new SharedSet(this.name, name, KEY_CODECS[elements]);
+  }
+
+  counter(name: string): SharedCounter {
+    return new SharedCounter(this.name, name);
+  }
+
+  queue<V>(name: string): SharedQueue<V> {
+    return new SharedQueue(this.name, name);
+  }
+
+  list<V>(name: string): SharedList<V> {
+    return new SharedList(this.name, name);
+  }
+
+  /** Drops the copy, for everyone who has opened the share on this connection. Earlier snapshots keep theirs. */
+  close(): void {
+    this.#close();
+  }
+}

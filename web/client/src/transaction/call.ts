@@ -1,0 +1,219 @@
+import { refusalFor } from '../errors.js';
+import type { Key } from '../kernel/keys.js';
+import { type Aborted, type AbortReason, type Outcome, type Refused, refused } from '../outcomes.js';
+import { describeKey } from '../values/collection-keys.js';
+import type { Attempt, Part } from '../wire/attempt.js';
+import type { TransactionId } from '../wire/id.js';
+import type { Denial, Incoming } from '../wire/to-process.js';
+import type { Calls } from './calls.js';
+import { type Answer, Delivery } from './delivery.js';
+import { Draft, type Transaction } from './draft.js';
+import type { Ticket } from './lines.js';
+import { Turn } from './turn.js';
+import { Waiter } from './waiter.js';
+
+/** An attempt that is sent later than this before the deadline would too often end as unknown. */
+const LAST_SEND_MARGIN_MS = 250;
+
+/** How a step ended: with the call's outcome, or with nothing, if the body is to run again. */
+type Step<T> = Promise<Outcome<T> | undefined>;
+
+/** One transaction, from the first run of its body to its outcome. */
+export class Call<T> {
+  /** No attempt of this call can commit at or below this time. */
+  readonly earliestTime: number;
+  readonly waiter: Waiter;
+
+  readonly #turn: Turn;
+  readonly #lastSendAtMs: number;
+  #delivery: Delivery | undefined;
+  #ticket: Ticket | undefined;
+  #runs = 0;
+  #attempts = 0;
+  #longestRunMs = 0;
+  /** What to report if the deadline comes while no attempt is under way. */
+  #setback: Aborted | Refused = refused('unavailable', 'Its deadline passed before it could be sent.');
+
+  constructor(
+    private readonly calls: Calls,
+    private readonly id: TransactionId,
+    private readonly body: (tx: Transaction) => T,
+    label: string,
+    deadlineMs: number,
+  ) {
+    this.earliestTime = calls.views.latest.time;
+    this.waiter = new Waiter(deadlineMs);
+    this.#turn = new Turn(calls.connection, id, label);
+    this.#lastSendAtMs = performance.now() + deadlineMs - Math.min(deadlineMs / 10, LAST_SEND_MARGIN_MS);
+  }
+
+  async outcome(): Promise<Outcome<T>> {
+    try {
+      for (;;) {
+        const outcome = await this.#runOnce();
+        if (outcome) return outcome;
+      }
+    } finally {
+      this.#standAside();
+      this.waiter.expire();
+    }
+  }
+
+  onMessage(message: Answer | Incoming<'turnGranted'>): void {
+    if (message.kind === 'turnGranted') this.#turn.onGranted(message);
+    else this.#delivery?.onAnswer(message);
+    this.waiter.check();
+  }
+
+  onWelcome(): void {
+    this.#delivery?.send();
+    this.#turn.onWelcome();
+    this.waiter.check();
+  }
+
+  onTick(): void {
+    this.#delivery?.onTick();
+    this.waiter.check();
+  }
+
+  /** Nothing is awaited between taking the snapshot and sending, so an attempt is as fresh as it can be. */
+  async #runOnce(): Step<T> {
+    const { connection, views } = this.calls;
+    if (connection.state === 'closed') return connection.refusal();
+    const draft = new Draft(views.latest, this.id, ++this.#runs);
+    const startMs = performance.now();
+    const result = draft.execute(this.body);
+    this.#longestRunMs = Math.max(this.#longestRunMs, performance.now() - startMs);
+    if (!result) return this.#awaitChange(draft);
+
+    const parts = draft.parts();
+    if (parts.length === 0) return this.#committed(result.value, draft.time, true);
+    const refusal = this.#refusal(draft, parts);
+    if (refusal) return refusal;
+    if (performance.now() >= this.#lastSendAtMs) return this.#setback;
+    if (!connection.isUp) return this.#wait(() => connection.isUp || this.#refusal(draft, parts));
+    return this.#submit(draft, parts, result.value);
+  }
+
+  async #submit(draft: Draft, parts: Part[], value: T): Step<T> {
+    const { calls, id } = this;
+    const heardThrough = calls.heardThrough(id);
+    const attempt = { id, number: ++this.#attempts, rank: this.#turn.rank, snapshot: draft.time, heardThrough, parts };
+    const delivery = new Delivery(calls.connection, attempt);
+    const unsendable = delivery.oversize() ?? calls.retain(delivery.message.length);
+    if (unsendable) return unsendable;
+
+    this.#delivery = delivery;
+    this.#turn.onSubmit();
+    delivery.send();
+    await this.waiter.until(() => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)));
+    this.#delivery = undefined;
+    calls.release(delivery.message.length);
+
+    const { answer } = delivery;
+    switch (answer?.kind) {
+      case 'committed':
+        return this.#committed(value, answer.time, await this.#awaitVisible(answer.time, draft, parts));
+      case 'denied':
+        this.#turn.rank ||= answer.rank;
+        return this.#onDenied(draft, attempt, answer.denial);
+      case 'refused':
+        return refusalFor(answer.problem);
+      case undefined:
+        if (!delivery.writesNothing) return { status: 'unknown', id };
+        return this.#refusal(draft, parts) ?? refused('unavailable', 'The cluster did not answer by the deadline.');
+    }
+  }
+
+  async #onDenied(draft: Draft, attempt: Attempt, denial: Denial): Step<T> {
+    const share = draft.nameOf(denial.share);
+    switch (denial.reason) {
+      case 'guardFailed': {
+        const guards = attempt.parts.find((part) => part.share === denial.share)?.guards ?? [];
+        const isBound = guards.some((guard) => guard.kind === 'between' && guard.key === denial.key);
+        return this.#aborted(isBound ? 'outOfBounds' : 'guardFailed', share, denial.key);
+      }
+      case 'fenced':
+        return this.#aborted('fenced');
+      case 'objectTooLarge':
+        return refused('tooLarge', `${describeKey(denial.key)} would grow past 1 MiB. Split it into several objects.`);
+      case 'idUnusable':
+      case 'impossibleTime':
+        return refused('invalid', 'Its id has been used, or is not from this time. Run it with a new id.');
+      case 'inDoubt':
+        return this.#awaitSettling(share, denial.key);
+      default:
+        this.#setback = this.#aborted('conflict', share, denial.key);
+        return this.#awaitTurn(draft, attempt, denial);
+    }
+  }
+
+  /** The first loss may mean a wait behind this process's other losers. Any other means asking the leaders. */
+  #awaitTurn(draft: Draft, lost: Attempt, denial: Denial): Step<T> {
+    const isRefused = () => this.#refusal(draft, lost.parts);
+    if (!this.#ticket && denial.share !== 0) {
+      const ticket = (this.#ticket = this.calls.lines.join(denial.share, denial.key, () => this.waiter.check()));
+      if (!ticket.isFirst) {
+        // Its rank would put it ahead of other processes, which wait at the leader while this one has its turn.
+        this.#turn.end();
+        return this.#wait(() => ticket.isFirst || isRefused());
+      }
+    }
+    this.#turn.ask(lost, denial, this.#longestRunMs);
+    return this.#wait(() => (this.#turn.state === 'held' && !this.calls.views.isHeldBack) || isRefused());
+  }
+
+  #awaitChange(draft: Draft): Step<T> {
+    const { inDoubt } = draft;
+    this.#standAside();
+    this.#setback = this.#aborted(inDoubt ? 'inDoubt' : 'nothingChanged', inDoubt?.base.name, inDoubt?.doubtful);
+    return this.#wait(() => draft.isOutdatedBy(this.calls.views.latest));
+  }
+
+  /** The doubt may not have reached this process yet, so it waits at least for one more frame. */
+  #awaitSettling(share: string | undefined, key: Key): Step<T> {
+    const { views } = this.calls;
+    const atDenial = views.latest;
+    this.#standAside();
+    this.#setback = this.#aborted('inDoubt', share, key);
+    const isSettled = () => views.latest.copies.get(share ?? '')?.firstInDoubt(key) === undefined;
+    return this.#wait(() => views.latest !== atDenial && isSettled());
+  }
+
+  async #awaitVisible(time: number, draft: Draft, parts: readonly Part[]): Promise<boolean> {
+    const { views } = this.calls;
+    const isVisible = () => views.latest.time >= time && !views.latest.isInDoubt(this.id);
+    const isOpen = (part: Part) => views.latest.copies.has(draft.nameOf(part.share)!);
+    await this.waiter.until(() => isVisible() || !parts.some(isOpen));
+    return isVisible();
+  }
+
+  async #wait(condition: () => unknown): Step<T> {
+    const isMet = await this.waiter.until(condition);
+    return isMet || this.calls.connection.state === 'closed' ? undefined : this.#setback;
+  }
+
+  /** Lets go of all that others could be waiting for. */
+  #standAside(): void {
+    this.#turn.end();
+    this.#ticket?.leave();
+    this.#ticket = undefined;
+  }
+
+  /** Says why the parts cannot be sent as things stand, if they cannot. */
+  #refusal(draft: Draft, parts: readonly Part[]): Refused | undefined {
+    const { connection } = this.calls;
+    if (!connection.isAnswering) return connection.refusal();
+    const part = parts.find(({ share }) => connection.isUnavailable(share));
+    return part && refused('unavailable', `Share '${draft.nameOf(part.share)}' has no leader within reach.`);
+  }
+
+  #committed(value: T, time: number, visible: boolean): Outcome<T> {
+    return { status: 'committed', id: this.id, value, time, runs: this.#runs, visible };
+  }
+
+  #aborted(reason: AbortReason, share?: string, key: Key = ''): Aborted {
+    const conflict = share === undefined ? undefined : { share, key: describeKey(key) };
+    return { status: 'aborted', id: this.id, reason, conflict };
+  }
+}

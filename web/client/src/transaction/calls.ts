@@ -1,0 +1,98 @@
+import type { Connection } from '../connection/connection.js';
+import { type Outcome, type Refused, refused } from '../outcomes.js';
+import type { Views } from '../view/views.js';
+import type { TransactionId } from '../wire/id.js';
+import type { Incoming } from '../wire/to-process.js';
+import { Call } from './call.js';
+import type { Answer } from './delivery.js';
+import type { Transaction } from './draft.js';
+import type { Ids } from './ids.js';
+import { Lines } from './lines.js';
+
+/** A gateway takes 8,192 attempts of one session. */
+const MAX_CALLS = 8000;
+const MAX_UNANSWERED_BYTES = 128 << 20;
+const MAX_LABEL_LENGTH = 60;
+
+export interface TransactionOptions {
+  /** Names the transaction in the cluster's list of hot objects. */
+  readonly label?: string;
+  /** How long it may run again, wait and reconnect. The default is the connection's. */
+  readonly deadlineMs?: number;
+  /** An id from `newTransactionId`, stored beforehand so that the outcome survives this process. It serves once. */
+  readonly id?: TransactionId;
+}
+
+/** The transactions in progress. */
+export class Calls {
+  readonly lines = new Lines();
+
+  /** In order of arrival, and so of earliest time. */
+  readonly #byId = new Map<TransactionId, Call<unknown>>();
+  #unansweredBytes = 0;
+
+  constructor(
+    readonly connection: Connection,
+    readonly views: Views,
+    private readonly ids: Ids,
+  ) {}
+
+  async run<T>(
+    body: (tx: Transaction) => T,
+    options: TransactionOptions & { deadlineMs: number },
+  ): Promise<Outcome<T>> {
+    if (this.#byId.size >= MAX_CALLS)
+      return refused('overloaded', `${MAX_CALLS} transactions are in progress already.`);
+    if (options.id !== undefined && !this.ids.spend(options.id)) {
+      return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
+    }
+    const id = options.id ?? this.ids.mint();
+    const call = new Call(this, id, body, (options.label ?? '').slice(0, MAX_LABEL_LENGTH), options.deadlineMs);
+    this.#byId.set(id, call);
+    try {
+      const outcome = await call.outcome();
+      if (outcome.status === 'unknown') this.ids.onUnknown(id);
+      return outcome;
+    } finally {
+      this.#byId.delete(id);
+    }
+  }
+
+  /** Returns a time up to which this process has heard of every commit of the id's origin. */
+  heardThrough(id: TransactionId): number {
+    const oldest = this.#byId.values().next().value;
+    return oldest && this.ids.mayAcknowledge(id) ? oldest.earliestTime : 0;
+  }
+
+  /** Makes room for an attempt's bytes until `release`, or says that there is none. */
+  retain(bytes: number): Refused | undefined {
+    if (this.#unansweredBytes + bytes > MAX_UNANSWERED_BYTES) {
+      return refused('overloaded', 'Too many bytes of earlier transactions are still unanswered.');
+    }
+    this.#unansweredBytes += bytes;
+    return undefined;
+  }
+
+  release(bytes: number): void {
+    this.#unansweredBytes -= bytes;
+  }
+
+  onMessage(message: Answer | Incoming<'turnGranted'>): void {
+    this.#byId.get(message.id)?.onMessage(message);
+  }
+
+  onWelcome(): void {
+    for (const call of this.#byId.values()) call.onWelcome();
+  }
+
+  onView(): void {
+    for (const call of this.#byId.values()) call.waiter.check();
+  }
+
+  onTick(): void {
+    for (const call of this.#byId.values()) {
+      if (this.connection.state === 'closed') call.waiter.expire();
+      else call.onTick();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+import type { Connection } from '../connection/connection.js';
+import { MAX_OBJECT_BYTES } from '../kernel/fields.js';
+import { type Refused, refused } from '../outcomes.js';
+import { describeKey } from '../values/collection-keys.js';
+import type { Attempt } from '../wire/attempt.js';
+import { encode } from '../wire/to-gateway.js';
+import type { Incoming } from '../wire/to-process.js';
+
+const MAX_ATTEMPT_BYTES = 32 << 20;
+/** A gateway takes two million list items in a packet, which may hold other messages too. */
+const MAX_ATTEMPT_ITEMS = 1_500_000;
+
+export type Answer = Incoming<'committed' | 'denied' | 'refused'>;
+
+/** Gets one attempt answered, by sending the very same bytes in each session until it is. */
+export class Delivery {
+  answer: Answer | undefined;
+  readonly message: Uint8Array;
+  readonly writesNothing: boolean;
+
+  #copiesSent = 0;
+  #isDueAgain = false;
+
+  constructor(
+    private readonly connection: Connection,
+    readonly attempt: Attempt,
+  ) {
+    this.message = encode({ kind: 'submit', attempt });
+    this.writesNothing = attempt.parts.every((part) => part.writes.length === 0);
+  }
+
+  /** Catches here what a gateway would end the whole session for. */
+  oversize(): Refused | undefined {
+    const { parts } = this.attempt;
+    const items = parts.reduce(
+      (sum, { reads, guards, writes }) => sum + reads.length + guards.length + writes.length,
+      0,
+    );
+    if (this.message.length > MAX_ATTEMPT_BYTES || items > MAX_ATTEMPT_ITEMS) {
+      return refused('tooLarge', 'The transaction reads and writes too much. Split the work into several.');
+    }
+    const large =
+      parts
+        .flatMap((part) => part.writes)
+        .find((write) => 'object' in write && write.object.length > MAX_OBJECT_BYTES) ??
+      parts.flatMap((part) => part.guards).find((guard) => 'fields' in guard && guard.fields.length > MAX_OBJECT_BYTES);
+    return large && refused('tooLarge', `${describeKey(large.key)} has over 1 MiB. Split it into several objects.`);
+  }
+
+  send(): void {
+    if (this.answer || !this.connection.isUp) return;
+    this.#isDueAgain = false;
+    this.#copiesSent++;
+    this.connection.send(this.message);
+  }
+
+  onTick(): void {
+    if (this.#isDueAgain) this.send();
+  }
+
+  onAnswer(answer: Answer): void {
+    if (this.answer || answer.number !== this.attempt.number) return;
+    // A refusal speaks only for its own copy, and an earlier one may have got through.
+    if (answer.kind === 'refused' && this.#copiesSent > 1 && !this.writesNothing) this.#isDueAgain = true;
+    else this.answer = answer;
+  }
+}

@@ -1,0 +1,105 @@
+import type { ReadContext, Snapshot } from '../view/snapshot.js';
+import type { Part } from '../wire/attempt.js';
+import type { TransactionId } from '../wire/id.js';
+import { ShareWriter } from './share-writer.js';
+
+/** One run of a transaction's body. It is valid only until the body returns. */
+export interface Transaction extends ReadContext {
+  readonly id: TransactionId;
+  /** Counts the runs of the body, from 1. */
+  readonly run: number;
+  /** Ends this run, and starts the next when something that it has read changes. */
+  awaitChange(): never;
+  /** @internal */
+  writer(share: string): ShareWriter;
+}
+
+/** Reads a snapshot, and remembers what was read. */
+export class TrackedReads implements ReadContext {
+  protected readonly writers = new Map<string, ShareWriter>();
+
+  constructor(readonly snapshot: Snapshot) {}
+
+  get time(): number {
+    return this.snapshot.time;
+  }
+
+  /** The share in which a read met a doubt. It is recorded as well as thrown, since a body may swallow the error. */
+  get inDoubt(): ShareWriter | undefined {
+    return [...this.writers.values()].find((writer) => writer.doubtful !== undefined);
+  }
+
+  reader(share: string): ShareWriter {
+    let writer = this.writers.get(share);
+    if (!writer) this.writers.set(share, (writer = new ShareWriter(this.snapshot.reader(share))));
+    return writer;
+  }
+
+  isOutdatedBy(later: Snapshot): boolean {
+    if (later.copies === this.snapshot.copies) return false;
+    return [...this.writers].some(([share, writer]) => {
+      const copy = later.copies.get(share);
+      return !copy || writer.isOutdatedBy(copy);
+    });
+  }
+}
+
+/** A transaction's private work on one snapshot. */
+export class Draft extends TrackedReads implements Transaction {
+  awaitsChange = false;
+  #isOver = false;
+
+  constructor(
+    snapshot: Snapshot,
+    readonly id: TransactionId,
+    readonly run: number,
+  ) {
+    super(snapshot);
+  }
+
+  /** Returns the body's value, or nothing if the run has to wait and be repeated. */
+  execute<T>(body: (tx: Transaction) => T): { value: T } | undefined {
+    try {
+      const value = body(this);
+      if (value instanceof Promise) {
+        value.catch(() => {}); // Its next use of the transaction fails, for the reason that is thrown here.
+        throw new TypeError("A transaction's body cannot be async. Await what it needs before the transaction.");
+      }
+      return this.#isStopped ? undefined : { value };
+    } catch (failure) {
+      if (this.#isStopped) return undefined;
+      throw failure;
+    } finally {
+      this.#isOver = true;
+    }
+  }
+
+  awaitChange(): never {
+    this.awaitsChange = true;
+    throw new Error('This run of the transaction has ended, to wait for a change. A body must not catch this.');
+  }
+
+  override reader(share: string): ShareWriter {
+    if (this.#isOver) throw new Error("This transaction's body has returned. Use a transaction only inside its body.");
+    return super.reader(share);
+  }
+
+  writer(share: string): ShareWriter {
+    return this.reader(share);
+  }
+
+  parts(): Part[] {
+    return [...this.writers.values()]
+      .map((writer) => writer.toPart())
+      .filter(({ reads, guards, writes }) => reads.length + guards.length + writes.length > 0)
+      .sort((a, b) => a.share - b.share);
+  }
+
+  nameOf(share: number): string | undefined {
+    return [...this.writers.values()].find(({ base }) => base.id === share)?.base.name;
+  }
+
+  get #isStopped(): boolean {
+    return this.awaitsChange || this.inDoubt !== undefined;
+  }
+}

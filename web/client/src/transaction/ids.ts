@@ -1,0 +1,71 @@
+import { formatId, parseId, type TransactionId } from '../wire/id.js';
+
+const MAX_REMEMBERED = 10_000;
+const FAR_AHEAD_MICROS = 30 * 60e6;
+
+/**
+ * Mints ids, and says how far their outcomes have been heard.
+ *
+ * Groups keep a commit for longer if its sender may not have heard of it. An origin acknowledges with one number, so
+ * after an unknown outcome that number must never rise again, and the process takes a new origin.
+ */
+export class Ids {
+  readonly #ownOrigins = new Set<bigint>();
+  readonly #unused = new Set<TransactionId>();
+  readonly #usedForOthers = new Set<TransactionId>();
+  #owner = -1;
+  #origin = 0n;
+  #lastBirth = 0;
+  #loggedTime = 0;
+
+  onWelcome(owner: number): void {
+    if (owner === this.#owner) return;
+    this.#owner = owner;
+    this.#takeOrigin();
+  }
+
+  /** Notes a time that some group has logged. */
+  onLoggedTime(time: number): void {
+    this.#loggedTime = Math.max(this.#loggedTime, time);
+  }
+
+  onUnknown(id: TransactionId): void {
+    if (this.mayAcknowledge(id)) this.#takeOrigin();
+  }
+
+  mint(): TransactionId {
+    this.#lastBirth = Math.max(this.#lastBirth + 1, this.#loggedTime);
+    return formatId({ owner: this.#owner, origin: this.#origin, birth: this.#lastBirth });
+  }
+
+  /** Mints an id for the application to bring back with a transaction. */
+  mintForLater(): TransactionId {
+    const id = this.mint();
+    remember(this.#unused, id);
+    return id;
+  }
+
+  /** Spends an id that the application brought. Groups would take a second call's attempts for copies of the first's. */
+  spend(id: TransactionId): boolean {
+    const { origin, birth } = parseId(id);
+    // A gateway ends the session that sends an id from the far future, as a mistyped one may be.
+    if (birth - this.#loggedTime > FAR_AHEAD_MICROS) return false;
+    return this.#ownOrigins.has(origin) ? this.#unused.delete(id) : remember(this.#usedForOthers, id);
+  }
+
+  mayAcknowledge(id: TransactionId): boolean {
+    return parseId(id).origin === this.#origin;
+  }
+
+  #takeOrigin(): void {
+    this.#origin = crypto.getRandomValues(new BigUint64Array(1))[0]! | 1n;
+    remember(this.#ownOrigins, this.#origin);
+  }
+}
+
+function remember<T>(set: Set<T>, element: T): boolean {
+  if (set.has(element)) return false;
+  set.add(element);
+  if (set.size > MAX_REMEMBERED) set.delete(set.values().next().value!);
+  return true;
+}

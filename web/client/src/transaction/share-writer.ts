@@ -1,0 +1,112 @@
+import { InDoubtError } from '../errors.js';
+import { contains, type Key, type KeyRange, keyOfBytes, sameBytes, type Span } from '../kernel/keys.js';
+import { diff, get, put, remove, type Tree } from '../kernel/tree.js';
+import { Writer } from '../kernel/writer.js';
+import { applyChange, type Write } from '../kernel/writes.js';
+import { describeKey } from '../values/collection-keys.js';
+import { type ShareCopy, ShareReader } from '../view/share-copy.js';
+import type { Guard, Part } from '../wire/attempt.js';
+
+/** A real append's key goes on with its commit's time, which is positive, so previews sort after them all. */
+const PREVIEWED_APPEND = '\x80';
+
+/** What one run reads, guards and writes in one share. Its reads see its own writes. */
+export class ShareWriter extends ShareReader {
+  /** The key in doubt that ended the run, if one did. */
+  doubtful: Key | undefined;
+
+  protected tree: Tree;
+  readonly #keysRead = new Set<Key>();
+  readonly #rangesRead: KeyRange[] = [];
+  readonly #guards: Guard[] = [];
+  readonly #writes = new Set<Write>();
+  readonly #writesByKey = new Map<Key, Write[]>();
+  readonly #appendsByPreviewKey = new Map<Key, Write>();
+
+  constructor(readonly base: ShareCopy) {
+    super();
+    this.tree = base.tree;
+  }
+
+  /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
+  peek(key: Key): Uint8Array | undefined {
+    return get(this.tree, key);
+  }
+
+  hasRead(key: Key): boolean {
+    return this.#keysRead.has(key) || this.#rangesRead.some((range) => contains(range, key));
+  }
+
+  writesTo(key: Key): readonly Write[] {
+    return this.#writesByKey.get(key) ?? [];
+  }
+
+  guard(guard: Guard): void {
+    this.#guards.push(guard);
+  }
+
+  write(write: Write): void {
+    // An append has no key until it commits, so a delete of the key that it is previewed under would miss it.
+    const append = write.kind === 'delete' && this.#appendsByPreviewKey.get(write.key);
+    if (append) {
+      this.#writes.delete(append);
+      this.tree = remove(this.tree, write.key);
+      return;
+    }
+    this.#writes.add(write);
+    if (!this.#writesByKey.get(write.key)?.push(write)) this.#writesByKey.set(write.key, [write]);
+    this.#preview(write);
+  }
+
+  /** Tells whether a later copy would answer some read differently. */
+  isOutdatedBy(later: ShareCopy): boolean {
+    if (this.doubtful !== undefined && later.firstInDoubt(this.doubtful) === undefined) return true;
+    const [before, after] = [this.base.tree, later.tree];
+    if (before === after) return false;
+    return (
+      [...this.#keysRead].some((key) => !sameBytes(get(before, key), get(after, key))) ||
+      this.#rangesRead.some((range) => !diff(before, after, range).next().done)
+    );
+  }
+
+  toPart(): Part {
+    const reads = [...this.#keysRead, ...this.#rangesRead];
+    return { share: this.base.id, reads, guards: this.#guards, writes: [...this.#writes] };
+  }
+
+  protected dependOn(span: Span): void {
+    if (typeof span === 'string') this.#keysRead.add(span);
+    else this.#addRange(span);
+    const doubtful = this.base.firstInDoubt(span);
+    if (doubtful === undefined) return;
+    this.doubtful = doubtful;
+    throw new InDoubtError(this.base.name, describeKey(doubtful));
+  }
+
+  /** Polling a queue again and again reads ever longer ranges from one start. */
+  #addRange(range: KeyRange): void {
+    const at = this.#rangesRead.findIndex((other) => other.from === range.from);
+    if (at < 0) this.#rangesRead.push(range);
+    else if (range.to > this.#rangesRead[at]!.to) this.#rangesRead[at] = range;
+  }
+
+  #preview(write: Write): void {
+    switch (write.kind) {
+      case 'place':
+      case 'unplace':
+        return; // A list replays these when its order is read.
+      case 'append': {
+        const ordinal = new Writer().i64(BigInt(this.#appendsByPreviewKey.size)).finish();
+        const key = write.key + PREVIEWED_APPEND + keyOfBytes(ordinal);
+        this.#appendsByPreviewKey.set(key, write);
+        this.tree = put(this.tree, key, write.object);
+        return;
+      }
+      case 'patchIfPresent':
+        if (this.peek(write.key)) this.tree = applyChange(this.tree, { ...write, kind: 'patch' });
+        return;
+      default:
+        this.tree = applyChange(this.tree, write);
+    }
+  }
+}

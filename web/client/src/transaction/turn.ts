@@ -1,0 +1,71 @@
+import type { Connection } from '../connection/connection.js';
+import { contains } from '../kernel/keys.js';
+import type { Attempt, Claim } from '../wire/attempt.js';
+import type { TransactionId } from '../wire/id.js';
+import type { Denial, Incoming } from '../wire/to-process.js';
+import { claimsOf, condensed } from './claims.js';
+
+const LEAST_LEASE_MS = 50;
+const LONGEST_LEASE_MS = 10_000;
+
+/** What a transaction that has lost asks the leaders for: which keys, and for how long. */
+export class Turn {
+  /** Its place in every leader's queue. It is 0 until a gateway has given one. */
+  rank = 0n;
+  state: 'none' | 'asked' | 'held' = 'none';
+
+  /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
+  #lostOn: Claim[] = [];
+  #claims: Claim[] = [];
+  #number = 0;
+  #turnsUsed = 0;
+  #neededMs = 0;
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly id: TransactionId,
+    private readonly label: string,
+  ) {}
+
+  ask(lost: Attempt, { share, key }: Denial, runMs: number): void {
+    const used = claimsOf(lost);
+    // A turn holds off those who write what it reads. Without that, blind writes could keep the key marked for ever.
+    const blamed: Claim[] = share === 0 ? [] : [{ share, span: key, mode: 'read' }];
+    blamed.push(...used.filter((claim) => claim.share === share && contains(claim.span, key)));
+    const stillUsed = this.#lostOn.filter((claim) => lost.parts.some((part) => part.share === claim.share));
+    this.#lostOn = condensed([...stillUsed, ...blamed]);
+    this.#claims = condensed([...used, ...this.#lostOn]);
+    this.#neededMs = LEAST_LEASE_MS + 2 * (runMs + this.connection.probes.roundTripMs);
+    this.#send();
+  }
+
+  onGranted({ turn, rank }: Incoming<'turnGranted'>): void {
+    if (this.state !== 'asked' || turn !== this.#number) return;
+    this.state = 'held';
+    this.rank = rank;
+  }
+
+  /** A submit ends the turn at the gateway. */
+  onSubmit(): void {
+    if (this.state === 'held') this.#turnsUsed++;
+    this.state = 'none';
+  }
+
+  onWelcome(): void {
+    if (this.state === 'asked') this.#send();
+  }
+
+  end(): void {
+    if (this.state !== 'none') this.connection.send({ kind: 'endTurn', id: this.id });
+    this.state = 'none';
+    this.rank = 0n;
+  }
+
+  #send(): void {
+    this.state = 'asked';
+    // Losing under a turn means that the lease was too short.
+    const leaseMicros = Math.ceil(1000 * Math.min(this.#neededMs * 2 ** this.#turnsUsed, LONGEST_LEASE_MS));
+    const { id, rank, label } = this;
+    this.connection.send({ kind: 'askTurn', id, turn: ++this.#number, rank, leaseMicros, label, claims: this.#claims });
+  }
+}

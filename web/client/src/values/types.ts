@@ -1,0 +1,87 @@
+import type { Key } from '../kernel/keys.js';
+
+/** A `java.util.UUID` as a value. As the key of a map or the element of a shared set, a UUID is just its text. */
+export class Uuid {
+  readonly text: string;
+
+  constructor(text: string) {
+    if (!/^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(text)) throw new TypeError(`'${text}' is not a UUID.`);
+    this.text = text.toLowerCase();
+  }
+
+  /** @internal */
+  static fromBytes(bytes: Uint8Array): Uuid {
+    const hex = Array.from(bytes, (byte) => byte.toString(16).padStart(2, '0')).join('');
+    return new Uuid(hex.replace(/^(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-'));
+  }
+
+  /** @internal */
+  toBytes(): Uint8Array {
+    return Uint8Array.from(this.text.match(/[0-9a-f]{2}/g)!, (pair) => parseInt(pair, 16));
+  }
+
+  toString(): string {
+    return this.text;
+  }
+}
+
+/** A `java.time.Instant`, which is finer than a `Date`. A `Date` may be written too, and is read back as this. */
+export class Instant {
+  constructor(
+    readonly seconds: number | bigint,
+    readonly nanos = 0,
+  ) {
+    checkNanos(nanos);
+  }
+
+  static fromDate(date: Date): Instant {
+    const seconds = Math.floor(date.getTime() / 1000);
+    return new Instant(seconds, (date.getTime() - seconds * 1000) * 1e6);
+  }
+
+  toDate(): Date {
+    return new Date(Number(this.seconds) * 1000 + Math.floor(this.nanos / 1e6));
+  }
+}
+
+/** A `java.time.Duration`. */
+export class Duration {
+  constructor(
+    readonly seconds: number | bigint,
+    readonly nanos = 0,
+  ) {
+    checkNanos(nanos);
+  }
+}
+
+/** A `BigDecimal`, as the text that Java gives it. */
+export class Decimal {
+  constructor(readonly text: string) {
+    if (!/^-?\d+(\.\d+)?(E[+-]\d+)?$/.test(text)) throw new TypeError(`'${text}' is not a decimal.`);
+  }
+
+  toString(): string {
+    return this.text;
+  }
+}
+
+/** A value of a kind that this version does not know. It is written back as it came. */
+export class Opaque {
+  constructor(readonly bytes: Uint8Array) {}
+}
+
+/** Points to an entry of a map in any share. `SharedMap.ref` makes one, and `follow` reads its target. */
+export class Ref<T = unknown> {
+  /** Never set: it only makes references to different types differ. */
+  declare readonly target?: T;
+
+  constructor(
+    readonly share: string,
+    readonly key: Key,
+  ) {}
+}
+
+function checkNanos(nanos: number): void {
+  if (!Number.isInteger(nanos) || nanos < 0 || nanos >= 1e9)
+    throw new RangeError(`${nanos} ns is no part of a second.`);
+}

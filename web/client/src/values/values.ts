@@ -1,0 +1,129 @@
+import { type Fields, readFields, writeFields } from '../kernel/fields.js';
+import { compareBytes, fromUtf8, keyOfText, sameBytes, textOfKey, utf8 } from '../kernel/keys.js';
+import { Reader } from '../kernel/reader.js';
+import { narrowed, toI64, Writer } from '../kernel/writer.js';
+import { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './types.js';
+
+const Tag = {
+  null: 0x00,
+  false: 0x01,
+  true: 0x02,
+  integer: 0x03,
+  float: 0x04,
+  string: 0x05,
+  bytes: 0x06,
+  list: 0x07,
+  set: 0x08,
+  map: 0x09,
+  record: 0x0a,
+  uuid: 0x0b,
+  instant: 0x0c,
+  duration: 0x0d,
+  decimal: 0x0e,
+  ref: 0x0f,
+} as const;
+
+/** Engines differ in the bits of their NaN, and guards compare bytes. */
+const CANONICAL_NAN = 0x7ff8000000000000n;
+
+export function isRecord(value: unknown): value is Record<string, unknown> {
+  return typeof value === 'object' && value !== null && [Object.prototype, null].includes(Object.getPrototypeOf(value));
+}
+
+/** Encodes a value by the rules of docs/objects.md, under which equal values have equal bytes. */
+export function encodeValue(value: unknown): Uint8Array {
+  return writeValue(new Writer(), value).finish();
+}
+
+/** Encodes the fields of a record, leaving out those that are null or undefined. */
+export function encodeRecord(record: Record<string, unknown>): Uint8Array {
+  const present = Object.entries(record).filter(([, value]) => value !== null && value !== undefined);
+  return writeFields(new Map(present.map(([name, value]) => [keyOfText(name), encodeValue(value)])));
+}
+
+export function decodeRecord(fields: Fields): Record<string, unknown> {
+  return Object.fromEntries([...fields].map(([name, value]) => [textOfKey(name), decodeValue(value)]));
+}
+
+export function decodeValue(bytes: Uint8Array): unknown {
+  const input = new Reader(bytes);
+  switch (input.byte()) {
+    case Tag.null:
+      return null;
+    case Tag.false:
+      return false;
+    case Tag.true:
+      return true;
+    case Tag.integer:
+      return narrowed(input.signed());
+    case Tag.float:
+      return input.float();
+    case Tag.string:
+      return fromUtf8(input.rest());
+    case Tag.bytes:
+      return input.rest().slice();
+    case Tag.list:
+      return input.all(readElement);
+    case Tag.set:
+      return new Set(input.all(readElement));
+    case Tag.map:
+      return new Map(input.all((pair) => [readElement(pair), readElement(pair)]));
+    case Tag.record:
+      return decodeRecord(readFields(input.rest()));
+    case Tag.uuid:
+      return Uuid.fromBytes(input.raw(16));
+    case Tag.instant:
+      return new Instant(narrowed(input.signed()), input.varint());
+    case Tag.duration:
+      return new Duration(narrowed(input.signed()), input.varint());
+    case Tag.decimal:
+      return new Decimal(fromUtf8(input.rest()));
+    case Tag.ref:
+      return new Ref(input.string(), input.key());
+    default:
+      return new Opaque(bytes.slice());
+  }
+}
+
+const readElement = (input: Reader): unknown => decodeValue(input.bytes());
+
+function writeValue(out: Writer, value: unknown): Writer {
+  if (value === null || value === undefined) return out.byte(Tag.null);
+  if (typeof value === 'boolean') return out.byte(value ? Tag.true : Tag.false);
+  if (typeof value === 'string') return out.byte(Tag.string).raw(utf8(value));
+  if (typeof value === 'bigint') return out.byte(Tag.integer).signed(toI64(value));
+  if (typeof value === 'number') return writeNumber(out, value);
+  if (isRecord(value)) return out.byte(Tag.record).raw(encodeRecord(value));
+  if (Array.isArray(value)) return writeParts(out.byte(Tag.list), Array.from(value, encodeValue));
+  if (value instanceof Set)
+    return writeSorted(
+      out.byte(Tag.set),
+      Array.from(value, (element) => [element]),
+    );
+  if (value instanceof Map) return writeSorted(out.byte(Tag.map), [...value]);
+  if (value instanceof Uint8Array) return out.byte(Tag.bytes).raw(value);
+  if (value instanceof Uuid) return out.byte(Tag.uuid).raw(value.toBytes());
+  if (value instanceof Date) return writeValue(out, Instant.fromDate(value));
+  if (value instanceof Instant) return out.byte(Tag.instant).signed(toI64(value.seconds)).varint(value.nanos);
+  if (value instanceof Duration) return out.byte(Tag.duration).signed(toI64(value.seconds)).varint(value.nanos);
+  if (value instanceof Decimal) return out.byte(Tag.decimal).raw(utf8(value.text));
+  if (value instanceof Ref) return out.byte(Tag.ref).string(value.share).key(value.key);
+  if (value instanceof Opaque) return out.raw(value.bytes);
+  throw new TypeError(`A ${value.constructor.name} cannot be shared. Use plain objects, arrays, sets and maps.`);
+}
+
+function writeNumber(out: Writer, value: number): Writer {
+  if (Number.isSafeInteger(value) && !Object.is(value, -0)) return out.byte(Tag.integer).signed(BigInt(value));
+  return Number.isNaN(value) ? out.byte(Tag.float).i64(CANONICAL_NAN) : out.byte(Tag.float).float(value);
+}
+
+/** Orders rows by their first value. A JavaScript set can hold two equal records, and a stored one cannot. */
+function writeSorted(out: Writer, rows: unknown[][]): Writer {
+  const sorted = rows.map((row) => row.map(encodeValue)).sort((a, b) => compareBytes(a[0]!, b[0]!));
+  return writeParts(out, sorted.filter((row, i) => !sameBytes(row[0], sorted[i + 1]?.[0])).flat());
+}
+
+function writeParts(out: Writer, parts: Uint8Array[]): Writer {
+  for (const part of parts) out.bytes(part);
+  return out;
+}

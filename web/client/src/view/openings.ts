@@ -1,0 +1,99 @@
+import type { Connection } from '../connection/connection.js';
+import type { Requests } from '../connection/requests.js';
+import { RefusedError } from '../errors.js';
+import { MalformedError } from '../kernel/reader.js';
+import { refused } from '../outcomes.js';
+import type { Views } from './views.js';
+
+/** A session's first message names every open share beside the token, and may have only 16 KiB. */
+const MAX_OPEN_SHARES = 2000;
+
+interface Opening {
+  readonly names: readonly string[];
+  readonly create: boolean;
+  end(failure?: Error): void;
+}
+
+/**
+ * Opens and closes shares.
+ *
+ * The gateway is asked for a name only while it neither has that share in the session nor is already being asked.
+ * Otherwise an answer could cross a close, and the two ends would disagree on whether the share is open.
+ */
+export class Openings {
+  readonly #waiting = new Set<Opening>();
+  readonly #askedFor = new Set<string>();
+  readonly #handedOut = new Set<string>();
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly requests: Requests,
+    private readonly views: Views,
+  ) {}
+
+  /** Resolves once all the shares are in the latest snapshot. */
+  open(names: readonly string[], create: boolean, timeoutMs: number): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const end = (failure?: Error) => {
+        clearTimeout(timer);
+        if (!this.#waiting.delete(opening)) return;
+        if (!failure) return resolve();
+        this.#closeUnwanted(names);
+        reject(failure);
+      };
+      const opening = { names: [...new Set(names)], create, end };
+      const timer = setTimeout(() => end(this.connection.timeoutError(`Opening '${names.join("', '")}'`)), timeoutMs);
+      this.#waiting.add(opening);
+      this.#advance(opening);
+    });
+  }
+
+  close(name: string): void {
+    this.#handedOut.delete(name);
+    const share = this.views.sessionShares().get(name);
+    if (share === undefined) return;
+    this.views.drop(share);
+    this.connection.send({ kind: 'close', share });
+  }
+
+  /** Ends the openings whose shares have all arrived, and asks for what the others lack. */
+  advance(): void {
+    for (const opening of this.#waiting) this.#advance(opening);
+  }
+
+  #advance(opening: Opening): void {
+    if (this.connection.state === 'closed') return opening.end(new RefusedError(this.connection.refusal()));
+    if (opening.names.every((name) => this.views.latest.copies.has(name))) {
+      for (const name of opening.names) this.#handedOut.add(name);
+      return opening.end();
+    }
+    const inSession = this.views.sessionShares();
+    const lacking = opening.names.filter((name) => !inSession.has(name) && !this.#askedFor.has(name));
+    if (inSession.size + this.#askedFor.size + lacking.length > MAX_OPEN_SHARES) {
+      opening.end(new RefusedError(refused('tooLarge', `At most ${MAX_OPEN_SHARES} shares can be open at once.`)));
+    } else if (lacking.length > 0) {
+      this.#ask(lacking, opening);
+    }
+  }
+
+  #ask(names: string[], opening: Opening): void {
+    for (const name of names) this.#askedFor.add(name);
+    this.requests.send({ kind: 'open', names, create: opening.create }, (reply) => {
+      for (const name of names) this.#askedFor.delete(name);
+      if (reply instanceof Error) {
+        opening.end(reply);
+        return this.advance();
+      }
+      if (reply.shares.length !== names.length) throw new MalformedError('other shares are opened than were asked for');
+      names.forEach((name, i) => this.views.join(reply.shares[i]!, name));
+      this.#closeUnwanted(names);
+    });
+  }
+
+  #closeUnwanted(names: readonly string[]): void {
+    const awaited = new Set([...this.#waiting].flatMap((opening) => opening.names));
+    for (const name of names) {
+      if (!this.#handedOut.has(name) && !awaited.has(name)) this.close(name);
+    }
+  }
+}

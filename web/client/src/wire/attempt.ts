@@ -1,0 +1,70 @@
+import type { Key, Span } from '../kernel/keys.js';
+import type { Reader } from '../kernel/reader.js';
+import type { Writer } from '../kernel/writer.js';
+import { type Write, writeWrite } from '../kernel/writes.js';
+import { type TransactionId, writeId } from './id.js';
+
+/** A condition that the leader checks against the current state, before any of the attempt's writes. */
+export type Guard =
+  | { kind: 'presence'; key: Key; present: boolean }
+  | { kind: 'matches'; key: Key; fields: Uint8Array }
+  | { kind: 'between'; key: Key; min: bigint; max: bigint };
+
+/** What an attempt did in one share. */
+export interface Part {
+  readonly share: number;
+  readonly reads: readonly Span[];
+  readonly guards: readonly Guard[];
+  readonly writes: readonly Write[];
+}
+
+/** One run of a transaction's body. */
+export interface Attempt {
+  readonly id: TransactionId;
+  readonly number: number;
+  readonly rank: bigint;
+  readonly snapshot: number;
+  readonly heardThrough: number;
+  readonly parts: readonly Part[];
+}
+
+const MODES = ['read', 'commute', 'write'] as const;
+
+/** Some keys that a turn is asked for, and how they will be used. */
+export interface Claim {
+  readonly share: number;
+  readonly span: Span;
+  readonly mode: (typeof MODES)[number];
+}
+
+export function writeAttempt(out: Writer, attempt: Attempt): Writer {
+  writeId(out, attempt.id).varint(attempt.number).bigVarint(attempt.rank);
+  return out.varint(attempt.snapshot).varint(attempt.heardThrough).list(attempt.parts, writePart);
+}
+
+export function writeClaim(out: Writer, claim: Claim): Writer {
+  return writeSpan(out.varint(claim.share), claim.span).byte(MODES.indexOf(claim.mode));
+}
+
+export function readSpan(input: Reader): Span {
+  return input.byte() === 0 ? input.key() : { from: input.key(), to: input.key() };
+}
+
+function writeSpan(out: Writer, span: Span): Writer {
+  return typeof span === 'string' ? out.byte(0).key(span) : out.byte(1).key(span.from).key(span.to);
+}
+
+function writePart(out: Writer, part: Part): Writer {
+  return out.varint(part.share).list(part.reads, writeSpan).list(part.guards, writeGuard).list(part.writes, writeWrite);
+}
+
+function writeGuard(out: Writer, guard: Guard): Writer {
+  switch (guard.kind) {
+    case 'presence':
+      return out.byte(1).key(guard.key).bool(guard.present);
+    case 'matches':
+      return out.byte(2).key(guard.key).bytes(guard.fields);
+    case 'between':
+      return out.byte(3).key(guard.key).signed(guard.min).signed(guard.max);
+  }
+}

@@ -1,0 +1,35 @@
+import type { Reader } from '../kernel/reader.js';
+import type { Writer } from '../kernel/writer.js';
+
+/** Names one transaction across all its reruns. It is the same text as in Java, so any process can resolve it. */
+export type TransactionId = string;
+
+export interface IdParts {
+  readonly owner: number;
+  readonly origin: bigint;
+  readonly birth: number;
+}
+
+/** The owner is below 2^31, and the birth below 2^53. */
+const FORM = /^([0-7][0-9a-f]{7})-([0-9a-f]{16})-(00[01][0-9a-f]{13})$/;
+
+const hex = (value: number | bigint, digits: number) => value.toString(16).padStart(digits, '0');
+
+export function formatId({ owner, origin, birth }: IdParts): TransactionId {
+  return `${hex(owner, 8)}-${hex(BigInt.asUintN(64, origin), 16)}-${hex(birth, 16)}`;
+}
+
+export function parseId(id: TransactionId): IdParts {
+  const parts = FORM.exec(id);
+  if (!parts) throw new TypeError(`'${id}' is not a transaction id.`);
+  return { owner: parseInt(parts[1]!, 16), origin: BigInt(`0x${parts[2]}`), birth: parseInt(parts[3]!, 16) };
+}
+
+export function readId(input: Reader): TransactionId {
+  return formatId({ owner: input.varint(), origin: input.i64(), birth: input.varint() });
+}
+
+export function writeId(out: Writer, id: TransactionId): Writer {
+  const { owner, origin, birth } = parseId(id);
+  return out.varint(owner).i64(origin).varint(birth);
+}

@@ -1,0 +1,64 @@
+import { Writer } from '../kernel/writer.js';
+import { type Attempt, type Claim, writeAttempt, writeClaim } from './attempt.js';
+import { type TransactionId, writeId } from './id.js';
+
+const VERSION = 1;
+
+/** The messages that get one reply, without the number that pairs them with it. */
+export type Question =
+  | { kind: 'open'; names: readonly string[]; create: boolean }
+  | { kind: 'listShares'; prefix: string }
+  | { kind: 'resolve'; id: TransactionId }
+  | { kind: 'admin'; command: string; json: string };
+
+export type ToGateway =
+  | (Question & { request: number })
+  | { kind: 'hello'; cluster: bigint; token: string; view: number; shares: readonly number[] }
+  | { kind: 'close'; share: number }
+  | { kind: 'submit'; attempt: Attempt }
+  | {
+      kind: 'askTurn';
+      id: TransactionId;
+      turn: number;
+      rank: bigint;
+      leaseMicros: number;
+      label: string;
+      claims: readonly Claim[];
+    }
+  | { kind: 'endTurn'; id: TransactionId }
+  | { kind: 'probe'; number: number }
+  | { kind: 'renew'; token: string };
+
+export function encode(message: ToGateway): Uint8Array {
+  return write(new Writer(), message).finish();
+}
+
+function write(out: Writer, message: ToGateway): Writer {
+  switch (message.kind) {
+    case 'hello':
+      out.byte(1).varint(VERSION).i64(message.cluster).string(message.token).varint(message.view);
+      return out.list(message.shares, (to, share) => to.varint(share));
+    case 'open':
+      out.byte(2).varint(message.request);
+      return out.list(message.names, (to, name) => to.string(name)).bool(message.create);
+    case 'close':
+      return out.byte(3).varint(message.share);
+    case 'listShares':
+      return out.byte(4).varint(message.request).string(message.prefix);
+    case 'submit':
+      return writeAttempt(out.byte(5), message.attempt);
+    case 'askTurn':
+      writeId(out.byte(6), message.id).varint(message.turn).bigVarint(message.rank).varint(message.leaseMicros);
+      return out.string(message.label).list(message.claims, writeClaim);
+    case 'endTurn':
+      return writeId(out.byte(7), message.id);
+    case 'resolve':
+      return writeId(out.byte(8).varint(message.request), message.id);
+    case 'probe':
+      return out.byte(9).varint(message.number);
+    case 'renew':
+      return out.byte(10).string(message.token);
+    case 'admin':
+      return out.byte(11).varint(message.request).string(message.command).string(message.json);
+  }
+}

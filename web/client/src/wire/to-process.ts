@@ -1,0 +1,122 @@
+import type { Key } from '../kernel/keys.js';
+import { MalformedError, Reader } from '../kernel/reader.js';
+import { readId, type TransactionId } from './id.js';
+
+const PROBLEMS = [
+  'malformed',
+  'wrongVersion',
+  'wrongCluster',
+  'unauthenticated',
+  'forbidden',
+  'noSuchShare',
+  'invalid',
+  'overloaded',
+  'unavailable',
+  'tryElsewhere',
+] as const;
+const DENIALS = [
+  'conflict',
+  'blocked',
+  'inDoubt',
+  'snapshotTooOld',
+  'abandoned',
+  'guardFailed',
+  'objectTooLarge',
+  'fenced',
+  'idUnusable',
+  'impossibleTime',
+] as const;
+const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
+const RESOLUTIONS = ['committed', 'aborted', 'expired'] as const;
+
+export interface Problem {
+  readonly code: (typeof PROBLEMS)[number];
+  readonly text: string;
+}
+
+export interface Denial {
+  readonly reason: (typeof DENIALS)[number];
+  /** 0 if the reason concerns no key. */
+  readonly share: number;
+  readonly key: Key;
+}
+
+export type ToProcess =
+  | { kind: 'welcome'; cluster: bigint; owner: number; time: number; gateways: string[] }
+  | { kind: 'goodbye'; problem: Problem }
+  | { kind: 'failed'; request: number; problem: Problem }
+  | { kind: 'opened'; request: number; shares: number[] }
+  | { kind: 'shareNames'; request: number; names: string[] }
+  | { kind: 'framePart'; share: number; content: (typeof CONTENTS)[number]; data: Uint8Array }
+  | { kind: 'frameEnd'; view: number; probe: number }
+  | { kind: 'committed'; id: TransactionId; number: number; time: number }
+  | { kind: 'denied'; id: TransactionId; number: number; rank: bigint; denial: Denial }
+  | { kind: 'refused'; id: TransactionId; number: number; problem: Problem }
+  | { kind: 'turnGranted'; id: TransactionId; turn: number; rank: bigint }
+  | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number }
+  | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
+  | { kind: 'adminReply'; request: number; json: string };
+
+/** The messages of some kinds. */
+export type Incoming<Kind extends ToProcess['kind']> = Extract<ToProcess, { kind: Kind }>;
+
+export function decodePacket(packet: Uint8Array): ToProcess[] {
+  return new Reader(packet).all(readMessage);
+}
+
+const readInt = (input: Reader) => input.varint();
+const readString = (input: Reader) => input.string();
+const readProblem = (input: Reader): Problem => ({ code: input.oneOf(PROBLEMS), text: input.string() });
+const readDenial = (input: Reader): Denial => ({
+  reason: input.oneOf(DENIALS),
+  share: input.varint(),
+  key: input.key(),
+});
+
+function readMessage(input: Reader): ToProcess {
+  const kind = input.byte();
+  switch (kind) {
+    case 1:
+      return {
+        kind: 'welcome',
+        cluster: input.i64(),
+        owner: input.varint(),
+        time: input.varint(),
+        gateways: input.list(readString),
+      };
+    case 2:
+      return { kind: 'goodbye', problem: readProblem(input) };
+    case 3:
+      return { kind: 'failed', request: input.varint(), problem: readProblem(input) };
+    case 4:
+      return { kind: 'opened', request: input.varint(), shares: input.list(readInt) };
+    case 5:
+      return { kind: 'shareNames', request: input.varint(), names: input.list(readString) };
+    case 6:
+      return { kind: 'framePart', share: input.varint(), content: input.oneOf(CONTENTS), data: input.bytes() };
+    case 7:
+      return { kind: 'frameEnd', view: input.varint(), probe: input.varint() };
+    case 8:
+      return { kind: 'committed', id: readId(input), number: input.varint(), time: input.varint() };
+    case 9:
+      return {
+        kind: 'denied',
+        id: readId(input),
+        number: input.varint(),
+        rank: input.bigVarint(),
+        denial: readDenial(input),
+      };
+    case 10:
+      return { kind: 'refused', id: readId(input), number: input.varint(), problem: readProblem(input) };
+    case 11:
+      return { kind: 'turnGranted', id: readId(input), turn: input.varint(), rank: input.bigVarint() };
+    case 12:
+      return { kind: 'resolved', request: input.varint(), resolution: input.oneOf(RESOLUTIONS), time: input.varint() };
+    case 13:
+      return { kind: 'pulse', probe: input.varint(), time: input.varint(), unavailable: input.list(readInt) };
+    case 14:
+      return { kind: 'adminReply', request: input.varint(), json: input.string() };
+    default:
+      throw new MalformedError(`${kind} is no kind of message`);
+  }
+}

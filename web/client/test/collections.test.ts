@@ -1,0 +1,162 @@
+import { expect, test } from 'vitest';
+import { Decimal, follow, Instant, type ReadContext, type Ref, type Transaction, Uuid } from '../src/index.js';
+import { useCluster } from './support/cluster.js';
+
+const cluster = useCluster('plain');
+
+async function start(name: string) {
+  const hawser = await cluster.connect();
+  return { hawser, share: await hawser.create(name) };
+}
+
+test('Java and TypeScript read what the other has written', async () => {
+  await cluster.ask('write-cargo');
+  const { hawser, share } = await start('cargo');
+  const items = share.map<{ weightKg: number; next: Ref }>('items', 'integer');
+  const item = items.require(hawser.snapshot(), -1);
+  expect(item).toEqual({
+    name: 'Å ⚓',
+    weightKg: 21_000,
+    fraction: 0.25,
+    huge: 2n ** 63n - 1n,
+    id: new Uuid('123e4567-e89b-12d3-a456-426614174000'),
+    at: new Instant(1_800_000_000, 5),
+    price: new Decimal('12.50'),
+    tags: new Set(['cold', 'dry']),
+    seals: new Map([['door', { issuer: 'customs', serial: 7 }]]),
+    notes: null,
+    next: items.ref(300),
+  });
+
+  await hawser.transact((tx) => {
+    items.put(tx, -1, { ...items.require(tx, -1), weightKg: 22_000 });
+    items.put(tx, 300, item);
+    share.list<string>('route').insertBefore(tx, 'b', 'a', 'Aarhus');
+    share.queue<string>('log').append(tx, 'from TypeScript');
+    share.counter('count').add(tx, 2);
+  });
+
+  expect(follow(hawser.snapshot(), item.next)).toMatchObject({ weightKg: 21_000 });
+  expect(await cluster.ask('check-cargo')).toBe('[true, true, {a=Aarhus, b=Bergen}, [from Java, from TypeScript], 42]');
+});
+
+test('a put keeps the fields that it does not name, and removes those that it names with null', async () => {
+  const { hawser, share } = await start('versions');
+  const newer = share.map<{ status: string; seal: string; note: string }>('boxes');
+  const older = share.map<{ status: string; note?: string | null }>('boxes');
+  await hawser.transact((tx) => newer.put(tx, 'a', { status: 'in', seal: 'S1', note: 'dented' }));
+
+  await hawser.transact((tx) => older.put(tx, 'a', { status: 'out' }));
+  await hawser.transact((tx) => older.put(tx, 'a', { status: older.require(tx, 'a').status, note: null }));
+
+  expect(newer.get(hawser.snapshot(), 'a')).toEqual({ status: 'out', seal: 'S1' });
+});
+
+test('maps and sets are in the order of their keys, with the writes of the transaction that reads them', async () => {
+  const { hawser, share } = await start('order');
+  const [jobs, bays] = [share.map<string>('jobs', 'integer'), share.set('bays', 'integer')];
+  await hawser.transact((tx) => [256, -1, 7, -300].forEach((key) => (jobs.put(tx, key, `#${key}`), bays.add(tx, key))));
+
+  const scanned = await hawser.transact((tx) => {
+    jobs.delete(tx, -1);
+    jobs.moveTo(tx, 256, jobs, 8);
+    bays.delete(tx, 7);
+    return jobs.scan(tx, { from: -1, limit: 2 });
+  });
+
+  expect([...scanned]).toEqual([
+    [7, '#7'],
+    [8, '#256'],
+  ]);
+  expect(bays.values(hawser.snapshot())).toEqual([-300, -1, 256]);
+});
+
+test('an update is checked by the leader, or here if the transaction has written the key', async () => {
+  const { hawser, share } = await start('updates');
+  const boxes = share.map<{ status: string }>('boxes');
+  const lift = (tx: Transaction) => boxes.update(tx, 'a', { set: { status: 'lifted' }, onlyIf: { status: 'in' } });
+  const guardFailed = { status: 'aborted', reason: 'guardFailed', conflict: { share: 'updates', key: 'boxes/a' } };
+
+  expect(await hawser.tryTransact(lift)).toMatchObject(guardFailed);
+  expect(await hawser.tryTransact((tx) => (boxes.put(tx, 'a', { status: 'out' }), lift(tx)))).toMatchObject(
+    guardFailed,
+  );
+  await hawser.transact((tx) => (boxes.put(tx, 'a', { status: 'in' }), lift(tx)));
+
+  expect(boxes.get(hawser.snapshot(), 'a')).toEqual({ status: 'lifted' });
+});
+
+test('a bounded counter admits exactly as many adds as fit, and none has to run again', async () => {
+  const { hawser, share } = await start('counters');
+  const busy = share.counter('busy').bounded(0, 9);
+
+  const outcomes = await Promise.all(
+    Array.from({ length: 20 }, () => hawser.tryTransact((tx) => (busy.add(tx, 1), busy.add(tx, 1)))),
+  );
+
+  expect(outcomes.filter((outcome) => outcome.status === 'committed' && outcome.runs === 1)).toHaveLength(4);
+  expect(outcomes.filter((outcome) => outcome.status === 'aborted' && outcome.reason === 'outOfBounds')).toHaveLength(
+    16,
+  );
+  await expect(hawser.transact((tx) => (busy.set(tx, 9), busy.add(tx, 1)))).rejects.toThrow('outOfBounds');
+  expect(busy.get(hawser.snapshot())).toBe(8);
+});
+
+test('waiting takers each get one value of a queue, and a transaction can poll its own append', async () => {
+  const { hawser, share } = await start('queues');
+  const queue = share.queue<number>('inbox');
+  const takers = [0, 1, 2].map(() => hawser.transact((tx) => queue.take(tx)));
+
+  const polled = await hawser.transact((tx) => {
+    for (const value of [9, 0, 1, 2]) queue.append(tx, value);
+    return queue.poll(tx);
+  });
+
+  expect(polled).toBe(9);
+  expect((await Promise.all(takers)).sort()).toEqual([0, 1, 2]);
+  expect(await hawser.tryTransact((tx) => queue.take(tx), { deadlineMs: 50 })).toMatchObject({
+    reason: 'nothingChanged',
+  });
+});
+
+test('a transaction foresees the order that the leader gives a list', async () => {
+  const { hawser, share } = await start('lists');
+  const list = share.list<number>('jobs');
+  const contents = (context: ReadContext) => [list.ids(context), [...list.entries(context)]];
+  let seed = 1;
+  const random = (bound: number) => (seed = (seed * 48271) % 0x7fffffff) % bound;
+  const anyId = () => ['', 'a', 'b', 'c', 'Å', 'e'][random(6)]!;
+  const edits: ((tx: Transaction) => unknown)[] = [
+    (tx) => list.append(tx, anyId(), seed),
+    (tx) => list.insertBefore(tx, anyId(), anyId(), seed),
+    (tx) => list.insertAfter(tx, anyId(), anyId(), seed),
+    (tx) => list.moveBefore(tx, anyId(), anyId()),
+    (tx) => list.moveAfter(tx, anyId(), anyId()),
+    (tx) => list.replace(tx, anyId(), seed),
+    (tx) => list.remove(tx, anyId()),
+  ];
+
+  for (let round = 0; round < 80; round++) {
+    const foreseen = await hawser.transact((tx) => {
+      for (let i = 0; i < 4; i++) edits[random(edits.length)]!(tx);
+      return contents(tx);
+    });
+    expect(contents(hawser.snapshot())).toEqual(foreseen);
+  }
+});
+
+test('a live query runs again only for what it has read', async () => {
+  const { hawser, share } = await start('queries');
+  const slots = share.map<string>('slots');
+  const results: string[][] = [];
+  const stop = hawser.liveQuery(
+    (now) => [...slots.scan(now, { from: 'a', to: 'c' }).keys()],
+    (keys) => results.push(keys),
+  );
+
+  for (const key of ['b', 'x', 'a']) await hawser.transact((tx) => slots.put(tx, key, 'full'));
+  await expect.poll(() => results).toEqual([[], ['b'], ['a', 'b']]);
+  stop();
+  await hawser.transact((tx) => slots.delete(tx, 'a'));
+  expect(results).toHaveLength(3);
+});

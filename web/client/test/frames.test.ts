@@ -1,0 +1,166 @@
+import { expect, test, vi } from 'vitest';
+import { InDoubtError } from '../src/index.js';
+import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+
+test('a frame is shown whole, and earlier snapshots stay as they were', async () => {
+  const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
+  const before = hawser.snapshot();
+
+  await gateway.entry(1, 150, putSlot('a', 'left'));
+  await gateway.entry(2, 150, putSlot('b', 'arrived'));
+  expect(hawser.snapshot()).toBe(before);
+
+  await gateway.endFrame(200);
+  expect([yard.get(hawser.snapshot(), 'a'), ship.get(hawser.snapshot(), 'b')]).toEqual(['left', 'arrived']);
+  expect(yard.size(before)).toBe(0);
+});
+
+test('half a frame is lost with its link, and the next session resumes from the last whole one', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  await gateway.entry(1, 150, putSlot('a', 'half'));
+
+  gateway.breakLink();
+  await gateway.welcome();
+  await gateway.endFrame(120);
+
+  expect(gateway.resumedView).toBe(100);
+  expect(yard.size(hawser.snapshot())).toBe(0);
+  expect(hawser.state).toBe('connected');
+});
+
+test('a gateway that would take the view back is left', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  await gateway.freshCopy(1, putSlot('a', 'old'));
+  await gateway.endFrame(99);
+  await gateway.endFrame(101);
+
+  expect(hawser.snapshot().time).toBe(100);
+  expect(yard.size(hawser.snapshot())).toBe(0);
+});
+
+test('a fresh copy replaces all that was held, and watchers learn what differs', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  await gateway.entry(1, 150, putSlot('gone', 'x'), putSlot('kept', 'y'));
+  await gateway.endFrame(200);
+  const changed: string[][] = [];
+  hawser.watch((_, changes) => changed.push(yard.changedKeys(changes)));
+
+  await gateway.freshCopy(1, putSlot('kept', 'y'), putSlot('new', 'z'));
+  await gateway.endFrame(300);
+  await gateway.endFrame(400);
+
+  expect(changed).toEqual([['gone', 'new']]);
+});
+
+test('age runs from the sending of the probe that a frame names, and not from the frame', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  await vi.advanceTimersByTimeAsync(1000);
+
+  await gateway.endFrame(200, 1);
+  expect(hawser.snapshot().ageMs).toBe(1000);
+  await gateway.endFrame(300);
+  expect(hawser.snapshot().ageMs).toBe(1000);
+});
+
+test('age counts a sleep that the monotonic clock missed, and ignores a wall clock that is set back', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  await gateway.endFrame(200, 1);
+  await vi.advanceTimersByTimeAsync(100);
+
+  vi.setSystemTime(Date.now() + 3_600_000);
+  expect(hawser.snapshot().ageMs).toBe(3_600_100);
+  vi.setSystemTime(Date.now() - 7_200_000);
+  expect(hawser.snapshot().ageMs).toBe(100);
+});
+
+test('a commit in doubt hides its keys, and appears in all its shares at once', async () => {
+  const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
+  await gateway.freshCopy(1, putSlot('free', 'readable'));
+  await gateway.entry(1, 150, doubtOn('a'));
+  await gateway.entry(2, 150, doubtOn('b'));
+  await gateway.endFrame(200);
+  const seen: unknown[] = [];
+  hawser.liveQuery(
+    (now) => [yard.get(now, 'a'), ship.get(now, 'b')],
+    (both) => seen.push(both),
+  );
+  expect(() => yard.keys(hawser.snapshot())).toThrow(InDoubtError);
+  expect(yard.get(hawser.snapshot(), 'free')).toBe('readable');
+
+  await gateway.entry(1, 250, endDoubt, putSlot('a', 'left'));
+  await gateway.endFrame(300);
+  await gateway.endFrame(350);
+  expect(hawser.snapshot().time).toBe(200);
+
+  await gateway.entry(2, 380, endDoubt, putSlot('b', 'arrived'));
+  await gateway.endFrame(400);
+  expect(seen).toEqual([['left', 'arrived']]);
+});
+
+test('a body that meets a doubt waits for it, even if it swallows the error', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  await gateway.entry(1, 150, doubtOn('a'));
+  await gateway.endFrame(200);
+  const id = hawser.newTransactionId();
+  const outcome = hawser.tryTransact(
+    (tx) => {
+      try {
+        return yard.has(tx, 'a');
+      } catch {
+        return 'swallowed';
+      }
+    },
+    { id },
+  );
+
+  await gateway.entry(1, 250, endDoubt);
+  await gateway.endFrame(300);
+  await gateway.commit(id, 300);
+
+  expect(await outcome).toMatchObject({ status: 'committed', value: false, runs: 2 });
+});
+
+test('a commit is reported only once the view has it', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const [id, onOutcome] = [hawser.newTransactionId(), vi.fn()];
+  hawser.tryTransact((tx) => yard.put(tx, 'a', 'x'), { id }).then(onOutcome);
+
+  await gateway.commit(id, 150);
+  await gateway.endFrame(149);
+  expect(onOutcome).not.toHaveBeenCalled();
+  await gateway.endFrame(150);
+  expect(onOutcome).toHaveBeenCalledWith(expect.objectContaining({ status: 'committed', visible: true }));
+});
+
+test('the refusal of a second copy leaves the outcome unknown, and the process takes a new origin', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const id = hawser.newTransactionId();
+  const outcome = hawser.tryTransact((tx) => yard.put(tx, 'a', 'x'), { id, deadlineMs: 1000 });
+
+  gateway.breakLink();
+  await gateway.welcome();
+  await gateway.refuse(id);
+  await vi.advanceTimersByTimeAsync(1000);
+
+  expect(await outcome).toEqual({ status: 'unknown', id });
+  expect(hawser.newTransactionId().split('-')[1]).not.toBe(id.split('-')[1]);
+});
+
+test('a share without a leader refuses commits at once', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  await gateway.pulse(2);
+
+  expect(hawser.state).toBe('degraded');
+  expect(await hawser.tryTransact((tx) => ship.put(tx, 'a', 'x'))).toMatchObject({
+    status: 'refused',
+    reason: 'unavailable',
+  });
+});
+
+test('copies are never mixed with those of another cluster', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  gateway.breakLink();
+  await gateway.welcome(43n);
+
+  expect(hawser.state).toBe('closed');
+});

@@ -1,0 +1,78 @@
+import { readFileSync } from 'node:fs';
+import { expect, test } from 'vitest';
+import { Decimal, Duration, Instant, Opaque, Ref, Uuid } from '../src/index.js';
+import { bytesOfKey } from '../src/kernel/keys.js';
+import { narrowed } from '../src/kernel/writer.js';
+import { KEY_CODECS, type KeyCodec, Kind, prefixOf } from '../src/values/collection-keys.js';
+import { decodeObject, encodeObject } from '../src/values/objects.js';
+import { decodeValue, encodeValue } from '../src/values/values.js';
+
+type Described = Record<string, any>;
+type KeyVector = { collection: string; kind: string; key: string; hex?: string };
+
+const vectors: { values: Described[]; objects: Described[]; keys: KeyVector[] } = JSON.parse(
+  readFileSync(new URL('../../../docs/object-vectors.json', import.meta.url), 'utf8'),
+);
+
+const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString('hex');
+const unhex = (text: string) => new Uint8Array(Buffer.from(text, 'hex'));
+
+const BUILDERS: Record<string, (content: any) => unknown> = {
+  null: () => null,
+  boolean: (content) => content,
+  integer: (content) => narrowed(BigInt(content)),
+  float: Number,
+  string: String,
+  bytes: unhex,
+  list: (content) => content.map(build),
+  set: (content) => new Set(content.map(build)),
+  map: (content) => new Map(content.map((pair: Described[]) => pair.map(build))),
+  record: (content: Described) => Object.fromEntries(Object.entries(content).map(([name, it]) => [name, build(it)])),
+  uuid: (content) => new Uuid(content),
+  instant: ({ seconds, nanos }) => new Instant(Number(seconds), nanos),
+  duration: ({ seconds, nanos }) => new Duration(Number(seconds), nanos),
+  decimal: (content) => new Decimal(content),
+  ref: (content) => new Ref(content.share, keyOf(content)),
+};
+
+function build(described: Described): unknown {
+  const [kind, content] = Object.entries(described)[0]!;
+  return BUILDERS[kind]!(content);
+}
+
+function keyOf({ collection, kind, key }: KeyVector): string {
+  if (kind === 'counter' || kind === 'queue') return prefixOf(collection, Kind[kind]);
+  if (kind === 'list') return `${prefixOf(collection, Kind.list)}v${key}`;
+  const isInteger = kind.startsWith('integer');
+  const codec: KeyCodec<unknown> = KEY_CODECS[isInteger ? 'bigint' : kind.startsWith('uuid') ? 'uuid' : 'string'];
+  const stored = codec.encode(isInteger ? BigInt(key) : key);
+  expect(String(codec.decode(stored))).toBe(key);
+  return prefixOf(collection, (kind.endsWith('Map') ? Kind.map : Kind.set) + codec.variant) + stored;
+}
+
+test.for(vectors.values)('the value $name has the bytes that Java gives it', (vector) => {
+  expect(hex(encodeValue(build(vector.value)))).toBe(vector.hex);
+  expect(decodeValue(unhex(vector.hex))).toStrictEqual(build(vector.value));
+});
+
+test.for(vectors.objects)('the object $name has the bytes that Java gives it', (vector) => {
+  const value = '' in vector.fields ? build(vector.fields['']) : build({ record: vector.fields });
+  expect(hex(encodeObject(value))).toBe(vector.hex);
+  expect(decodeObject(unhex(vector.hex))).toStrictEqual(value);
+});
+
+test.for(vectors.keys)('the $kind key $key has the bytes that Java gives it', (vector) => {
+  expect(hex(bytesOfKey(keyOf(vector)))).toBe(vector.hex);
+});
+
+test('a value of an unknown kind is written back as it came', () => {
+  const value = decodeValue(unhex('7f0102'));
+  expect(value).toBeInstanceOf(Opaque);
+  expect(hex(encodeValue(value))).toBe('7f0102');
+});
+
+test('what Java could not read is rejected', () => {
+  expect(() => encodeValue(new URL('ws://a'))).toThrow('URL cannot be shared');
+  expect(() => encodeValue(2n ** 63n)).toThrow(RangeError);
+  expect(() => KEY_CODECS.integer.encode(1.5)).toThrow(RangeError);
+});

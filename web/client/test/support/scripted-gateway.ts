@@ -1,0 +1,122 @@
+import { onTestFinished, vi } from 'vitest';
+import { Hawser, type Socket, type TransactionId } from '../../src/index.js';
+import { writeFields } from '../../src/kernel/fields.js';
+import { Reader } from '../../src/kernel/reader.js';
+import { Writer } from '../../src/kernel/writer.js';
+import { type Change, writeWrite } from '../../src/kernel/writes.js';
+import { encodeObject } from '../../src/values/objects.js';
+import { writeId } from '../../src/wire/id.js';
+
+export const SOME_ID = '00000000-0000000000000007-0000000000000001';
+
+const slotKey = (slot: string) => `slots\x01${slot}`;
+const DOUBT_KEY = '\xff\0some';
+
+export const putSlot = (slot: string, value: string): Change => ({
+  kind: 'put',
+  key: slotKey(slot),
+  object: encodeObject(value),
+});
+export const endDoubt: Change = { kind: 'delete', key: DOUBT_KEY };
+
+export function doubtOn(slot: string): Change {
+  const doubt = writeId(new Writer(), SOME_ID).varint(1).byte(0).key(slotKey(slot)).finish();
+  return { kind: 'put', key: DOUBT_KEY, object: writeFields(new Map([['doubt', doubt]])) };
+}
+
+/** A gateway that says only what a test tells it to, in fake time, for the orders of events that a real one makes rare. */
+export class ScriptedGateway {
+  /** What the process has sent in the current session. */
+  packets: Uint8Array[] = [];
+  #listeners = new Map<string, (event: { data: unknown }) => void>();
+
+  /** Connects a process that has the empty shares `yard` (1) and `ship` (2) open at time 100. */
+  static async start() {
+    vi.useFakeTimers();
+    const gateway = new ScriptedGateway();
+    const connecting = Hawser.connect('gateway:1', { openSocket: () => gateway.#accept() });
+    await gateway.welcome();
+    const hawser = await connecting;
+    onTestFinished(() => {
+      hawser.close();
+      vi.useRealTimers();
+    });
+    const opening = hawser.open(['yard', 'ship']);
+    await gateway.#say(new Writer().byte(4).varint(1).varint(2).varint(1).varint(2));
+    await gateway.endFrame(100);
+    const [yard, ship] = (await opening).map((share) => share.map<string>('slots'));
+    return { gateway, hawser, yard: yard!, ship: ship! };
+  }
+
+  /** The view that the process asked to resume from. */
+  get resumedView(): number {
+    const hello = new Reader(this.packets[0]!);
+    hello.raw(10); // The kind, the version and the cluster.
+    hello.string();
+    return hello.varint();
+  }
+
+  /** Waits for the process to dial, and lets it in. */
+  async welcome(cluster = 42n): Promise<void> {
+    await vi.advanceTimersByTimeAsync(100);
+    this.#listeners.get('open')!({ data: undefined });
+    await vi.advanceTimersByTimeAsync(0);
+    await this.#say(new Writer().byte(1).i64(cluster).varint(0).varint(50).varint(0));
+  }
+
+  breakLink(): void {
+    this.#listeners.get('close')!({ data: undefined });
+  }
+
+  entry(share: number, time: number, ...changes: Change[]): Promise<void> {
+    const entry = writeId(new Writer().varint(time), SOME_ID).bytes(backToBack(changes));
+    return this.#say(new Writer().byte(6).varint(share).byte(0).bytes(entry.finish()));
+  }
+
+  freshCopy(share: number, ...changes: Change[]): Promise<void> {
+    return this.#say(new Writer().byte(6).varint(share).byte(2).bytes(backToBack(changes)));
+  }
+
+  endFrame(view: number, probe = 0): Promise<void> {
+    return this.#say(new Writer().byte(7).varint(view).varint(probe));
+  }
+
+  commit(id: TransactionId, time: number): Promise<void> {
+    return this.#say(writeId(new Writer().byte(8), id).varint(1).varint(time));
+  }
+
+  refuse(id: TransactionId): Promise<void> {
+    return this.#say(writeId(new Writer().byte(10), id).varint(1).byte(8).string('No leader.'));
+  }
+
+  pulse(...unavailable: number[]): Promise<void> {
+    return this.#say(
+      new Writer()
+        .byte(13)
+        .varint(1)
+        .varint(50)
+        .list(unavailable, (out, share) => out.varint(share)),
+    );
+  }
+
+  async #say(message: Writer): Promise<void> {
+    this.#listeners.get('message')!({ data: message.finish().buffer });
+    await vi.advanceTimersByTimeAsync(0);
+  }
+
+  #accept(): Socket {
+    const [listeners, packets] = [(this.#listeners = new Map()), (this.packets = [] as Uint8Array[])];
+    return {
+      binaryType: '',
+      addEventListener: (type: string, listener: unknown) => void listeners.set(type, listener),
+      send: (packet) => void packets.push(packet),
+      close: () => {},
+    };
+  }
+}
+
+function backToBack(changes: Change[]): Uint8Array {
+  const out = new Writer();
+  for (const change of changes) writeWrite(out, change);
+  return out.finish();
+}

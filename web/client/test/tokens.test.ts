@@ -1,0 +1,54 @@
+import { readFileSync } from 'node:fs';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { expect, test } from 'vitest';
+import { WebSocket } from 'ws';
+import type { TokenSource } from '../src/index.js';
+import { useCluster } from './support/cluster.js';
+
+const cluster = useCluster('secured');
+
+async function connectWith(token: TokenSource, onDial = () => {}) {
+  const ca = readFileSync(await cluster.ask('authority'));
+  return cluster.connect(
+    { token, openSocket: (url) => (onDial(), new WebSocket(url, { ca })) },
+    `wss://${cluster.addresses}`,
+  );
+}
+
+test('a missing or expired token is denied at once', async () => {
+  for (const token of ['', await cluster.ask('token crane -1 write:*')]) {
+    await expect(connectWith(token)).rejects.toMatchObject({ reason: 'denied' });
+  }
+});
+
+test('a token gives only its grants', async () => {
+  await (await connectWith(await cluster.ask('token root 600 write:*'))).create(['berth/1', 'payroll']);
+  const crane = await connectWith(await cluster.ask('token crane 600 read:berth/*'));
+  const lifts = (await crane.open('berth/1')).counter('lifts');
+
+  expect(await crane.transact((tx) => lifts.get(tx))).toBe(0);
+  expect(await crane.tryTransact((tx) => lifts.add(tx, 1))).toMatchObject({ status: 'refused', reason: 'denied' });
+  await expect(crane.open('payroll')).rejects.toMatchObject({ reason: 'denied' });
+  await expect(crane.admin('status')).rejects.toMatchObject({ reason: 'denied' });
+});
+
+test('one session outlives its first token if that is renewed, and ends if it is not', async () => {
+  const shortToken = () => cluster.ask('token crane 5 write:*');
+  const first = await shortToken();
+  const fixed = await connectWith(first);
+  let [token, dials] = [first, 0];
+  const renewing = await connectWith(
+    () => token,
+    () => void dials++,
+  );
+  token = await cluster.ask('token crane 600 write:*');
+  const lifts = (await fixed.create('renewal')).counter('lifts');
+  await renewing.open('renewal');
+
+  await expect.poll(() => fixed.state).toBe('disconnected');
+  await sleep(500);
+
+  expect(await fixed.tryTransact((tx) => lifts.add(tx, 1))).toMatchObject({ status: 'refused', reason: 'denied' });
+  await renewing.transact((tx) => lifts.add(tx, 1));
+  expect(dials).toBe(1);
+});

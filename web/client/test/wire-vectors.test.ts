@@ -1,0 +1,116 @@
+import { readFileSync } from 'node:fs';
+import { expect, test } from 'vitest';
+import { MalformedError } from '../src/kernel/reader.js';
+import { get } from '../src/kernel/tree.js';
+import { MAX_I64, MIN_I64 } from '../src/kernel/writer.js';
+import { Views } from '../src/view/views.js';
+import type { Part } from '../src/wire/attempt.js';
+import { encode, type ToGateway } from '../src/wire/to-gateway.js';
+import { decodePacket, type Incoming, type Problem, type ToProcess } from '../src/wire/to-process.js';
+
+// The same messages as in the kernel's WireVectorsTest, which writes the file.
+const vectors: Record<'toGateway' | 'toProcess', Record<string, string>> = JSON.parse(
+  readFileSync(new URL('../../../docs/wire-vectors.json', import.meta.url), 'utf8'),
+);
+
+const unhex = (text: string) => new Uint8Array(Buffer.from(text, 'hex'));
+
+const id = '00000003-f123456789abcdef-000000012a05f200';
+const time = Number.MAX_SAFE_INTEGER;
+const object = unhex('016e0105');
+const range = { from: 'a', to: 'b' };
+const problem: Problem = { code: 'tryElsewhere', text: 'Å ⚓' };
+
+const parts: Part[] = [
+  { share: 7, reads: ['a', range], guards: [], writes: [] },
+  {
+    share: 300,
+    reads: [],
+    guards: [
+      { kind: 'presence', key: 'a', present: true },
+      { kind: 'matches', key: 'a', fields: object },
+      { kind: 'between', key: 'a', min: MIN_I64, max: 4n },
+    ],
+    writes: [
+      { kind: 'put', key: 'a', object },
+      { kind: 'delete', key: 'b' },
+      { kind: 'patch', key: 'a', object: unhex('016d0106') },
+      { kind: 'add', key: 'b', delta: -300n },
+      { kind: 'patchIfPresent', key: 'a', object },
+      { kind: 'append', key: 'a', object },
+      { kind: 'place', key: 'a', element: 'b', where: 'after', anchor: 'c', moveOnly: true },
+      { kind: 'unplace', key: 'a', element: 'b' },
+    ],
+  },
+];
+
+const toGateway: ToGateway[] = [
+  { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300] },
+  { kind: 'open', request: 1, names: ['yard/A', 'Å'], create: true },
+  { kind: 'close', share: 300 },
+  { kind: 'listShares', request: 2, prefix: 'yard/' },
+  { kind: 'submit', attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts } },
+  {
+    kind: 'askTurn',
+    id,
+    turn: 2,
+    rank: MAX_I64,
+    leaseMicros: 50_000,
+    label: 'move',
+    claims: [
+      { share: 7, span: 'a', mode: 'read' },
+      { share: 7, span: 'b', mode: 'commute' },
+      { share: 300, span: range, mode: 'write' },
+    ],
+  },
+  { kind: 'endTurn', id },
+  { kind: 'resolve', request: 3, id },
+  { kind: 'probe', number: 128 },
+  { kind: 'renew', token: 'newer' },
+  { kind: 'admin', request: 4, command: 'status', json: '{}' },
+];
+
+const toProcess: ToProcess[] = [
+  { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'] },
+  { kind: 'goodbye', problem },
+  { kind: 'failed', request: 1, problem },
+  { kind: 'opened', request: 1, shares: [7, 300] },
+  { kind: 'shareNames', request: 2, names: ['yard/A', 'Å'] },
+  { kind: 'framePart', share: 7, content: 'entries', data: expect.any(Uint8Array) },
+  { kind: 'frameEnd', view: time, probe: 128 },
+  { kind: 'committed', id, number: 2, time },
+  { kind: 'denied', id, number: 2, rank: 900n, denial: { reason: 'impossibleTime', share: 7, key: 'a' } },
+  { kind: 'refused', id, number: 2, problem },
+  { kind: 'turnGranted', id, turn: 2, rank: MAX_I64 },
+  { kind: 'resolved', request: 3, resolution: 'expired', time: 0 },
+  { kind: 'pulse', probe: 128, time, unavailable: [300] },
+  { kind: 'adminReply', request: 4, json: '{}' },
+];
+
+test('every message to a gateway has the bytes that Java gives it', () => {
+  const encoded = toGateway.map((message) => [message.kind, Buffer.from(encode(message)).toString('hex')]);
+  expect(Object.fromEntries(encoded)).toEqual(vectors.toGateway);
+});
+
+test("a packet of all Java's messages to a process is read as they were meant", () => {
+  expect(decodePacket(unhex(Object.values(vectors.toProcess).join('')))).toEqual(toProcess);
+});
+
+test('every kind of change in a frame has its effect', () => {
+  const views = new Views();
+  views.join(7, 'yard');
+  views.onFramePart(decodePacket(unhex(vectors.toProcess.framePart!))[0] as Incoming<'framePart'>);
+  views.onFrameEnd(2000, undefined);
+
+  const { tree } = views.latest.reader('yard');
+  expect(get(tree, 'a')).toEqual(unhex('016d0106016e0105'));
+  expect(get(tree, 'b')).toEqual(unhex('012308fffffffffffffed4'));
+});
+
+test('a message that is cut short anywhere is malformed', () => {
+  for (const bytes of Object.values(vectors.toProcess).map(unhex)) {
+    for (let length = 1; length < bytes.length; length++) {
+      expect(() => decodePacket(bytes.subarray(0, length))).toThrow(MalformedError);
+    }
+  }
+});

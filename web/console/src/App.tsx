@@ -1,0 +1,33 @@
+import { useConnectionState } from '@hawser/client/react';
+import { ClusterPanel } from './cluster/ClusterPanel';
+import { CutOffBanner, Header } from './Header';
+import { PortMap } from './map/PortMap';
+import { MoveLog } from './moves/MoveLog';
+import { useMoves } from './moves/useMoves';
+import type { Port } from './port/port';
+import { CraneSchedule } from './schedule/CraneSchedule';
+
+export function App({ port }: { port: Port }) {
+  const state = useConnectionState(port.hawser);
+  const [moves, startMove] = useMoves(port);
+  const berths = port.areas.filter((area) => area.layout.kind === 'BERTH');
+  return (
+    <div className="app" data-state={state}>
+      <Header port={port} state={state} />
+      <main className="panel map-panel">
+        {state !== 'connected' && <CutOffBanner hawser={port.hawser} state={state} />}
+        <PortMap port={port} moves={moves} onMove={startMove} />
+      </main>
+      <aside>
+        <section className="panel">
+          <h2>Crane schedule</h2>
+          {berths.map((berth, i) => (
+            <CraneSchedule key={berth.share} hawser={port.hawser} berth={berth} crane={i + 1} />
+          ))}
+        </section>
+        <MoveLog moves={moves} />
+      </aside>
+      <ClusterPanel port={port} />
+    </div>
+  );
+}

@@ -1,0 +1,57 @@
+import { describeKey } from '@hawser/client';
+import type { Port } from '../port/port';
+import type { Status } from './status';
+import { Trend } from './Trend';
+import { useCluster } from './useCluster';
+
+const SHOWN_HOT_OBJECTS = 3;
+
+export function ClusterPanel({ port }: { port: Port }) {
+  const { status, commitsPerSecond, latenciesMs } = useCluster(port);
+  return (
+    <div className="panel cluster">
+      <section className="servers">
+        <h2>Servers and the groups they lead</h2>
+        {status && <Servers {...status} />}
+      </section>
+      <Trend title="Commits" unit="a second, by everyone" samples={commitsPerSecond} />
+      <Trend title="Commit latency" unit="ms, from this page" samples={latenciesMs} />
+      <section className="hot">
+        <h2>Hot objects</h2>
+        {status && <HotObjects {...status} />}
+      </section>
+    </div>
+  );
+}
+
+function Servers({ servers, groups }: Status) {
+  return (
+    <ul>
+      {servers.map(({ id, address, up, ready }) => (
+        <li key={id} data-health={ready ? 'ready' : up ? 'starting' : 'down'}>
+          <i /> <b>Server {id}</b> <span>{ready ? address : up ? 'catching up' : 'down'}</span>
+          {groups
+            .filter(({ leader }) => leader === id)
+            .map(({ group }) => (
+              <em key={group} title={group === 0 ? 'The directory' : `Group ${group}`}>
+                {group === 0 ? 'dir' : group}
+              </em>
+            ))}
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+function HotObjects({ hottest }: Status) {
+  if (hottest.length === 0) return <p className="hint">No transaction has lost a race lately.</p>;
+  return (
+    <ul>
+      {hottest.slice(0, SHOWN_HOT_OBJECTS).map(({ share, key, losses }) => (
+        <li key={share + key}>
+          <b>{describeKey(atob(key))}</b> <span>{share}</span> <em>{losses} lost</em>
+        </li>
+      ))}
+    </ul>
+  );
+}

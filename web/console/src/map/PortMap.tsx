@@ -1,0 +1,142 @@
+import type { ReadContext } from '@hawser/client';
+import { useLiveQuery } from '@hawser/client/react';
+import { type PointerEvent, useMemo, useState } from 'react';
+import type { Order } from '../moves/move';
+import type { Move } from '../moves/useMoves';
+import { type Area, type Box, isSamePlace, LINE_COLOURS, nameOf, type Place } from '../port/model';
+import type { Port } from '../port/port';
+import { BoxShape } from './BoxShape';
+import { Geometry, MAP_WIDTH, type Point, SLOT } from './geometry';
+import { Ground } from './Ground';
+
+interface Standing {
+  readonly box: Box;
+  readonly place: Place;
+}
+
+/** The order of numbers never changes, so React never moves an element, which would cut its glide short. */
+function standingsIn(now: ReadContext, areas: readonly Area[]): Standing[] {
+  return areas
+    .flatMap((area) => [...area.slots.scan(now)].map(([slot, box]) => ({ box, place: { area, slot } })))
+    .sort((a, b) => (a.box.number < b.box.number ? -1 : 1));
+}
+
+function pointOf(event: PointerEvent<SVGSVGElement>): Point {
+  return new DOMPoint(event.clientX, event.clientY).matrixTransform(event.currentTarget.getScreenCTM()!.inverse());
+}
+
+export function PortMap({
+  port,
+  moves,
+  onMove,
+}: {
+  port: Port;
+  moves: readonly Move[];
+  onMove: (order: Order) => void;
+}) {
+  const { hawser, areas } = port;
+  const geometry = useMemo(() => new Geometry(areas), [areas]);
+  const standings = useLiveQuery(hawser, (now) => standingsIn(now, areas), [areas]) ?? [];
+  const [pointer, setPointer] = useState<Point>();
+  const [held, setHeld] = useState<Standing>();
+
+  const pending = new Map(moves.filter((move) => move.status === 'pending').map((move) => [move.box.number, move]));
+  const standingAt = (place?: Place) => place && standings.find((standing) => isSamePlace(standing.place, place));
+  const pointedAt = pointer && geometry.placeAt(pointer);
+
+  const pickUp = (event: PointerEvent<SVGSVGElement>) => {
+    const standing = standingAt(geometry.placeAt(pointOf(event)));
+    if (event.button !== 0 || !standing || pending.has(standing.box.number)) return;
+    event.currentTarget.setPointerCapture(event.pointerId);
+    setPointer(pointOf(event));
+    setHeld(standing);
+  };
+
+  const drop = (event: PointerEvent<SVGSVGElement>) => {
+    const to = geometry.placeAt(pointOf(event));
+    if (held && to && !isSamePlace(to, held.place)) onMove({ box: held.box, from: held.place, to });
+    setHeld(undefined);
+  };
+
+  const shapeOf = ({ box, place }: Standing, corner: Point, state: 'resting' | 'dragged' | 'pending') => (
+    <BoxShape
+      key={box.number}
+      number={box.number}
+      line={box.line}
+      isRefrigerated={box.celsius !== undefined}
+      place={`${place.area.share} ${place.slot}`}
+      state={state}
+      {...corner}
+    />
+  );
+
+  const shapes = standings.map((standing) => {
+    const { number } = standing.box;
+    if (pointer && number === held?.box.number) {
+      return shapeOf(standing, { x: pointer.x - SLOT.width / 2, y: pointer.y - SLOT.height / 2 }, 'dragged');
+    }
+    const move = pending.get(number);
+    return shapeOf(standing, geometry.cornerOf(move?.to ?? standing.place), move ? 'pending' : 'resting');
+  });
+  const origins = [...(held ? [held.place] : []), ...[...pending.values()].map((move) => move.from)];
+
+  return (
+    <>
+      <svg
+        className="map"
+        role="img"
+        aria-label="Map of the port"
+        viewBox={`0 0 ${MAP_WIDTH} ${geometry.height}`}
+        onPointerDown={pickUp}
+        onPointerMove={(event) => setPointer(pointOf(event))}
+        onPointerUp={drop}
+        onPointerCancel={() => setHeld(undefined)}
+        onPointerLeave={() => setPointer(undefined)}
+      >
+        <Ground geometry={geometry} />
+        {origins.map((place, i) => (
+          <rect key={i} className="origin" rx={3} {...geometry.cornerOf(place)} {...SLOT} />
+        ))}
+        {shapes}
+        {held && pointedAt && (
+          <rect
+            className={standingAt(pointedAt) ? 'target taken' : 'target'}
+            rx={3}
+            {...geometry.cornerOf(pointedAt)}
+            {...SLOT}
+          />
+        )}
+      </svg>
+      <Caption standing={held ?? standingAt(pointedAt)} boxes={standings.length} shares={areas.length} />
+    </>
+  );
+}
+
+function Caption({ standing, boxes, shares }: { standing: Standing | undefined; boxes: number; shares: number }) {
+  return (
+    <footer className="caption">
+      {standing ? (
+        <Details {...standing} />
+      ) : (
+        <p>
+          <b>{boxes} containers</b> in {shares} shares
+        </p>
+      )}
+      {Object.entries(LINE_COLOURS).map(([line, background]) => (
+        <span key={line}>
+          <i className="swatch" style={{ background }} /> {line}
+        </span>
+      ))}
+    </footer>
+  );
+}
+
+function Details({ box, place }: Standing) {
+  const facts = [nameOf(place), `${(box.weightKg / 1000).toFixed(1)} t`, `placed by ${box.movedBy}`];
+  if (typeof box.celsius === 'number') facts.push(`${box.celsius.toFixed(1)} °C`);
+  return (
+    <p>
+      <b>{box.number}</b> {facts.join(' · ')}
+    </p>
+  );
+}

@@ -1,0 +1,80 @@
+package dev.hawser.web;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.hawser.Hawser;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.LocalCluster;
+import dev.hawser.launch.TrialSecurity;
+import dev.hawser.testkit.TestCluster;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * A cluster for a TypeScript test. It prints its addresses, answers each line of input with one of output, and ends
+ * with its input. Answers start with {@code = }, which tells them from logs.
+ */
+public final class ClusterFixture {
+    private ClusterFixture() {}
+
+    /** Takes {@code plain} or {@code secured} for one server in this process, or {@code replicated} for three apart. */
+    public static void main(String[] args) throws Exception {
+        switch (args[0]) {
+            case "plain" -> servePlain();
+            case "secured" -> serveSecured();
+            default -> serveReplicated();
+        }
+    }
+
+    private static void servePlain() throws Exception {
+        try (TestCluster cluster = TestCluster.start()) {
+            var cargo = new Cargo(cluster.connect());
+            converse(cluster.addresses(), words -> words[0].equals("write-cargo") ? cargo.write() : cargo.check());
+        }
+    }
+
+    private static void serveSecured() throws Exception {
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1).secured())) {
+            TrialSecurity security = cluster.folder().security().orElseThrow();
+            converse(
+                    cluster.addresses(),
+                    words -> words[0].equals("authority")
+                            ? security.authority()
+                            : security.token(
+                                    words[1],
+                                    Duration.ofSeconds(Long.parseLong(words[2])),
+                                    Arrays.copyOfRange(words, 3, words.length)));
+        }
+    }
+
+    private static void serveReplicated() throws Exception {
+        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).jvmOptions("-Xmx512m"));
+                Hawser hawser = Hawser.connect(cluster.addresses())) {
+            var contender = new Contender(hawser);
+            converse(cluster.addresses(), words -> switch (words[0]) {
+                case "contend" -> contender.start();
+                case "applied" -> contender.applied();
+                case "finish" -> new ObjectMapper().writeValueAsString(contender.finish());
+                case "kill" -> {
+                    cluster.server(Integer.parseInt(words[1])).kill();
+                    yield "killed";
+                }
+                default -> throw new IllegalArgumentException("There is no command " + words[0]);
+            });
+        }
+    }
+
+    private static void converse(String greeting, Responder responder) throws Exception {
+        System.out.println("= " + greeting);
+        var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        for (String line = input.readLine(); line != null; line = input.readLine()) {
+            System.out.println("= " + responder.answer(line.split(" ", -1)));
+        }
+    }
+
+    private interface Responder {
+        Object answer(String[] words) throws Exception;
+    }
+}
