@@ -3,7 +3,7 @@ import type { Port } from '../port/port';
 import { commitsBetween, type Status } from './status';
 
 const PAUSE_MS = 1000;
-export const KEPT_SAMPLES = 40;
+const KEPT_SAMPLES = 40;
 
 const appending = (sample: number) => (samples: number[]) => [...samples, sample].slice(-KEPT_SAMPLES);
 

@@ -2,6 +2,9 @@ import { memo } from 'react';
 import { LINE_COLOURS } from '../port/model';
 import { SLOT } from './geometry';
 
+/** SVG has no z-index, so the map draws the element with this id a second time, above the rest. */
+export const DRAGGED_ID = 'dragged-box';
+
 interface Props {
   number: string;
   line: string;
@@ -17,6 +20,7 @@ interface Props {
 export const BoxShape = memo(function BoxShape({ number, line, isRefrigerated, place, x, y, state }: Props) {
   return (
     <g
+      id={state === 'dragged' ? DRAGGED_ID : undefined}
       className={`box ${state}`}
       data-number={number}
       data-place={place}

@@ -5,7 +5,7 @@ import type { Order } from '../moves/move';
 import type { Move } from '../moves/useMoves';
 import { type Area, type Box, isSamePlace, LINE_COLOURS, nameOf, type Place } from '../port/model';
 import type { Port } from '../port/port';
-import { BoxShape } from './BoxShape';
+import { BoxShape, DRAGGED_ID } from './BoxShape';
 import { Geometry, MAP_WIDTH, type Point, SLOT } from './geometry';
 import { Ground } from './Ground';
 
@@ -98,6 +98,7 @@ export function PortMap({
           <rect key={i} className="origin" rx={3} {...geometry.cornerOf(place)} {...SLOT} />
         ))}
         {shapes}
+        {held && <use href={`#${DRAGGED_ID}`} />}
         {held && pointedAt && (
           <rect
             className={standingAt(pointedAt) ? 'target taken' : 'target'}
@@ -127,6 +128,9 @@ function Caption({ standing, boxes, shares }: { standing: Standing | undefined; 
           <i className="swatch" style={{ background }} /> {line}
         </span>
       ))}
+      <span>
+        <i className="swatch cooled" /> Refrigerated
+      </span>
     </footer>
   );
 }

@@ -1,5 +1,5 @@
 import type { Hawser, Transaction, TransactionId } from '@hawser/client';
-import { type Box, nameOf, type Place } from '../port/model';
+import type { Box, Place } from '../port/model';
 import type { Port } from '../port/port';
 
 export interface Order {
@@ -17,6 +17,7 @@ export interface Progress {
 export async function move({ hawser, planner }: Port, order: Order, report: (progress: Progress) => void) {
   report({ status: 'pending', detail: 'Waiting for the cluster' });
   const startMs = performance.now();
+  // An unknown outcome carries no value, so the last run's is kept here.
   let obstacle: string | undefined;
   const outcome = await hawser.tryTransact((tx) => (obstacle = tryMove(tx, order, planner)), { label: 'planner' });
   const committed = (detail: string): Progress =>
@@ -47,7 +48,7 @@ export async function move({ hawser, planner }: Port, order: Order, report: (pro
 function tryMove(tx: Transaction, { box, from, to }: Order, planner: string): string | undefined {
   if (from.area.slots.get(tx, from.slot)?.number !== box.number) return 'Somebody else moved this container first';
   const occupant = to.area.slots.get(tx, to.slot);
-  if (occupant) return `${nameOf(to)} is taken: ${occupant.movedBy} put ${occupant.number} there`;
+  if (occupant) return `The slot is taken: ${occupant.movedBy} put ${occupant.number} there`;
 
   from.area.slots.moveTo(tx, from.slot, to.area.slots, to.slot);
   to.area.slots.update(tx, to.slot, { set: { movedBy: planner } });

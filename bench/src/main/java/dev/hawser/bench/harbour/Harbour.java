@@ -44,11 +44,11 @@ public final class Harbour {
                     "Cranes and carriers are moving " + numbers.size() + " containers in " + areas.size() + " shares");
             news.accept("To see a failover, kill -9 one of the servers: " + processIds());
             news.accept("The planner console is at " + console.address() + " - open it twice. Ctrl-C ends the demo");
-            return audit(auditor, traffic);
+            return audit(auditor, traffic, console.address());
         }
     }
 
-    private String audit(Auditor auditor, Traffic traffic) throws InterruptedException {
+    private String audit(Auditor auditor, Traffic traffic, String address) throws InterruptedException {
         while (true) {
             TimeUnit.SECONDS.sleep(ROUND_SECONDS);
             Optional<String> violation = auditor.violation();
@@ -57,7 +57,8 @@ public final class Harbour {
             }
             news.accept(String.format(
                     Locale.ROOT,
-                    "%,d commits; every container was in exactly one slot in %,d views",
+                    "%s  %,d commits; every container was in exactly one slot in %,d views",
+                    address,
                     traffic.commits(),
                     auditor.views()));
             cluster.servers().forEach(this::reviveIfLongDown);
