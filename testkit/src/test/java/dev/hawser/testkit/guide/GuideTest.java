@@ -20,8 +20,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Holds the guide to the code in this package, and runs its programs as a reader would. */
+/** Holds the README and the guide to the code in this package, and runs its programs as a reader would. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GuideTest {
     private static final Path SAMPLES = Path.of("src/test/java/dev/hawser/testkit/guide");
@@ -36,14 +38,15 @@ class GuideTest {
         processes.forEach(Process::destroyForcibly);
     }
 
-    @Test
-    void everyJavaSampleIsCodeThatTheseTestsRun() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"../README.md", "../docs/guide.md"})
+    void everyJavaSampleIsCodeThatTheseTestsRun(Path document) throws IOException {
         StringBuilder code = new StringBuilder();
-        for (String name : List.of("Container", "Planner", "Console", "SamplesTest", "YardTest")) {
+        for (String name : List.of("Container", "Planner", "Console", "SamplesTest", "YardTest", "ReadmeTest")) {
             code.append(Files.readString(SAMPLES.resolve(name + ".java")).replaceAll("\\s", ""));
         }
         List<String> samples = Pattern.compile("```java\\R(.*?)```", Pattern.DOTALL)
-                .matcher(Files.readString(Path.of("../docs/guide.md")))
+                .matcher(Files.readString(document))
                 .results()
                 .map(block -> block.group(1))
                 .toList();

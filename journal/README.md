@@ -1,0 +1,26 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what went wrong. [docs/design.md](../docs/design.md) says how
+things are now. Figures are from the code of their day, often on a busy machine, and each entry says which.
+
+| Entry | The question |
+|---|---|
+| **Committing** | |
+| [commit-protocol](commit-protocol.md) | How do several groups commit as one, with no coordinator to lose? |
+| [conflicts-within-a-process](conflicts-within-a-process.md) | What if a transaction's rivals are in its own process? |
+| **Views** | |
+| [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
+| [client-views](client-views.md) | Which structure lets a process keep old snapshots cheaply? |
+| [objects](objects.md) | How do plain records become objects that old and new programs share? |
+| **Replicating** | |
+| [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
+| [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
+| [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
+| [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
+| **Operating** | |
+| [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
+| [backup](backup.md) | How is one cut taken across all groups under load? |
+| **Checking** | |
+| [simulation](simulation.md) | What did the simulation find, and can it fail? |
+| [torture](torture.md) | What did faults against real processes find? |
+| [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |
