@@ -75,6 +75,7 @@ export class Engine implements ConnectionListener {
       case 'turnGranted':
         return this.calls.onMessage(message);
       case 'pulse':
+      case 'gateways':
         return;
       default:
         return this.requests.onReply(message);

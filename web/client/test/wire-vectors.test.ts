@@ -85,6 +85,7 @@ const toProcess: ToProcess[] = [
   { kind: 'resolved', request: 3, resolution: 'expired', time: 0 },
   { kind: 'pulse', probe: 128, time, unavailable: [300] },
   { kind: 'adminReply', request: 4, json: '{}' },
+  { kind: 'gateways', gateways: ['127.0.0.1:7400'] },
 ];
 
 test('every message to a gateway has the bytes that Java gives it', () => {

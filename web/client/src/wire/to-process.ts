@@ -55,7 +55,8 @@ export type ToProcess =
   | { kind: 'turnGranted'; id: TransactionId; turn: number; rank: bigint }
   | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number }
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
-  | { kind: 'adminReply'; request: number; json: string };
+  | { kind: 'adminReply'; request: number; json: string }
+  | { kind: 'gateways'; gateways: string[] };
 
 /** The messages of some kinds. */
 export type Incoming<Kind extends ToProcess['kind']> = Extract<ToProcess, { kind: Kind }>;
@@ -116,6 +117,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'pulse', probe: input.varint(), time: input.varint(), unavailable: input.list(readInt) };
     case 14:
       return { kind: 'adminReply', request: input.varint(), json: input.string() };
+    case 15:
+      return { kind: 'gateways', gateways: input.list(readString) };
     default:
       throw new MalformedError(`${kind} is no kind of message`);
   }

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.Map;
 
 /** Serves the built console, and the gateways' addresses, to this machine alone. Data goes straight to the gateways. */
 final class ConsoleServer implements AutoCloseable {
-    private static final String HOST = "127.0.0.1";
     private static final Map<String, String> TYPES = Map.of(
             "html", "text/html; charset=utf-8",
             "js", "text/javascript",
@@ -34,7 +34,7 @@ final class ConsoleServer implements AutoCloseable {
     }
 
     String address() {
-        return "http://" + HOST + ":" + server.getAddress().getPort() + "/";
+        return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
     }
 
     @Override
@@ -44,9 +44,9 @@ final class ConsoleServer implements AutoCloseable {
 
     private static HttpServer listen(int port) throws IOException {
         try {
-            return HttpServer.create(new InetSocketAddress(HOST, port), 0);
+            return HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
         } catch (BindException taken) {
-            return HttpServer.create(new InetSocketAddress(HOST, 0), 0);
+            return HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         }
     }
 

@@ -60,6 +60,16 @@ class WireVectorsTest {
         }
     }
 
+    @Test
+    void everyKindOfMessageHasAVector() {
+        assertThat(kindsOf(toGateway())).containsExactlyInAnyOrder(ToGateway.class.getPermittedSubclasses());
+        assertThat(kindsOf(toProcess())).containsExactlyInAnyOrder(ToProcess.class.getPermittedSubclasses());
+    }
+
+    private static List<Class<?>> kindsOf(Map<String, Message> messages) {
+        return messages.values().stream().<Class<?>>map(Message::getClass).toList();
+    }
+
     private static Map<String, Message> toGateway() {
         List<Claim> claims = List.of(
                 new Claim(7, KEY, Claim.Mode.READ),
@@ -124,6 +134,7 @@ class WireVectorsTest {
         messages.put("resolved", new ToProcess.Resolved(3, ToProcess.Resolution.EXPIRED, 0));
         messages.put("pulse", new ToProcess.Pulse(128, TIME, List.of(300)));
         messages.put("adminReply", new ToProcess.AdminReply(4, "{}"));
+        messages.put("gateways", new ToProcess.Gateways(List.of("127.0.0.1:7400")));
         return messages;
     }
 
