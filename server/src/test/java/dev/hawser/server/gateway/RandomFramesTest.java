@@ -7,17 +7,23 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Section;
 import dev.hawser.server.directory.ShareEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever the network, the groups and the links do, each frame shows exactly the commits up to its view. */
 class RandomFramesTest {
+    private static final int SEEDS = 8;
+    private static final Map<Long, Long> NET_CHANGES_BY_SEED = new ConcurrentHashMap<>();
+
     private final Scene scene = new Scene(GatewaySettings.DEFAULT
             .withTail(Micros.ofMillis(200), 500)
             .withRetentions(Micros.ofSeconds(1), Micros.ofSeconds(1)));
@@ -48,7 +54,50 @@ class RandomFramesTest {
         scene.runMillis(10_000);
         assertThat(processes).allMatch(process -> process.view > scene.clock.now() - Micros.ofSeconds(1));
         assertThat(framesChecked).isGreaterThan(300);
-        assertThat(scene.report().totals().netChanges()).isPositive();
+        NET_CHANGES_BY_SEED.put(seed, scene.report().totals().netChanges());
+
+        provokeNetChanges();
+    }
+
+    /** How many net changes one seed's faults bring about is luck: from 0 to 20, and 8 on average. */
+    @AfterAll
+    static void theFaultsThemselvesLeadToNetChanges() {
+        if (NET_CHANGES_BY_SEED.size() == SEEDS) {
+            assertThat(NET_CHANGES_BY_SEED.values().stream()
+                            .mapToLong(count -> count)
+                            .sum())
+                    .isGreaterThanOrEqualTo(SEEDS);
+        }
+    }
+
+    /**
+     * Leaves every process behind every share's tail, but not behind a forgotten delete. Tails are folded once a second,
+     * so the congestion must last longer than deletes are kept, and its first part has none.
+     */
+    private void provokeNetChanges() {
+        processes.forEach(process -> process.askToOpen(scene.yard, scene.berth, scene.gate));
+        scene.runMillis(500);
+        for (ScriptedProcess process : processes) {
+            process.congest();
+            process.sections.clear();
+        }
+        for (ShareEntry share : shares) {
+            commit(share, Scene.add("sum", 1));
+        }
+        scene.runMillis(500);
+        for (int step = 0; step < 90; step++) {
+            commitSomething();
+            scene.runMillis(10);
+        }
+
+        processes.forEach(ScriptedProcess::drain);
+        scene.runMillis(500);
+        for (ScriptedProcess process : processes) {
+            assertThat(process.sections)
+                    .filteredOn(Section.Kind.NET_CHANGE::equals)
+                    .hasSize(shares.size());
+            assertThat(process.view).isGreaterThanOrEqualTo(commits.get(commits.size() - 1).time);
+        }
     }
 
     private List<Long> lossy(Message message) {
@@ -62,11 +111,10 @@ class RandomFramesTest {
 
     private void commitSomething() {
         ShareEntry share = shares.get(random.nextInt(shares.size()));
-        ScriptedLeader leader = share.group() == 1 ? scene.first : scene.second;
+        ScriptedLeader leader = leaderOf(share);
         String key = "k" + random.nextInt(30);
         if (random.nextInt(5) > 0) {
-            Change change = random.nextBoolean() ? Scene.set(key, random.nextInt(100)) : Scene.delete(key);
-            commits.add(new Commit(leader.commit(share, change), share, change));
+            commit(share, random.nextBoolean() ? Scene.set(key, random.nextInt(100)) : Scene.delete(key));
             return;
         }
         // Adds are the one thing that may be applied out of time order, and they show if one is applied twice.
@@ -74,6 +122,14 @@ class RandomFramesTest {
         long proposal = leader.prepare();
         commits.add(new Commit(proposal, share, add));
         scene.loop.schedule(random.nextLong(40_000), () -> leader.decide(proposal, proposal, share, add));
+    }
+
+    private void commit(ShareEntry share, Change change) {
+        commits.add(new Commit(leaderOf(share).commit(share, change), share, change));
+    }
+
+    private ScriptedLeader leaderOf(ShareEntry share) {
+        return share.group() == 1 ? scene.first : scene.second;
     }
 
     private void disturbSomething() {
