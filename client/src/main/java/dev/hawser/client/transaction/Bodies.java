@@ -15,15 +15,12 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The side of transactions that is off the loop: it starts calls, runs their bodies, and hands back their outcomes. */
 public final class Bodies {
-    private static final int MAX_CALLS = 100_000;
-
     /** Only for reporting misuse. A transaction is always passed, never found here. */
     private static final ThreadLocal<boolean[]> INSIDE_BODY = ThreadLocal.withInitial(() -> new boolean[1]);
 
@@ -34,7 +31,7 @@ public final class Bodies {
     private final Views views;
     private final TransactionIds ids;
     private final Calls calls;
-    private final AtomicInteger inProgress = new AtomicInteger();
+    private final Door door;
 
     public Bodies(
             ClientSettings settings,
@@ -51,6 +48,7 @@ public final class Bodies {
         this.views = views;
         this.ids = ids;
         this.calls = calls;
+        this.door = calls.door;
     }
 
     /** Runs a transaction on the calling thread. */
@@ -89,11 +87,9 @@ public final class Bodies {
 
         /** Counts the call in, and tells whether it may start. */
         final boolean admit() {
-            if (inProgress.incrementAndGet() > MAX_CALLS) {
-                endHere(call.refused(
-                        RefusalReason.OVERLOADED,
-                        "This connection has %,d transactions in progress. Wait for some to end."
-                                .formatted(MAX_CALLS)));
+            String overload = door.countIn();
+            if (overload != null) {
+                endHere(call.refused(RefusalReason.OVERLOADED, overload));
             } else if (call.options.id() != null
                     && !(TransactionIds.isWellFormed(call.publicId) && ids.spend(call.id))) {
                 endHere(call.refused(
@@ -107,11 +103,15 @@ public final class Bodies {
         }
 
         final void countOut() {
-            inProgress.decrementAndGet();
+            door.countOut();
         }
 
         final void runAndHandOver() {
-            handOver(run());
+            handOver(mustWaitForRoom() ? new Run.Deferred() : run());
+        }
+
+        final boolean mustWaitForRoom() {
+            return !call.knownToLoop && door.hasQueue();
         }
 
         final void handOver(Run run) {
@@ -238,7 +238,12 @@ public final class Bodies {
         }
 
         void start() {
-            if (admit()) {
+            if (!admit()) {
+                return;
+            }
+            if (mustWaitForRoom()) {
+                handOver(new Run.Deferred());
+            } else {
                 runAgain();
             }
         }

@@ -30,7 +30,7 @@ final class Call {
     enum Stage {
         /** Its body, which runs or is about to. */
         RUNNING,
-        /** A session with room for its attempt. */
+        /** A session with room for its attempt. Its body may not have run yet. */
         UNSENT,
         /** The answer to its attempt. This is the only stage in which its outcome can be unknown. */
         SENT,
@@ -95,6 +95,13 @@ final class Call {
     @Nullable
     Object value;
 
+    /** Whether it has had its place in the window. Work that has been begun is finished ahead of new work. */
+    boolean admitted;
+
+    /** Whether it takes up room in the window. */
+    boolean takesRoom;
+
+    long sentMicros;
     int copiesSent;
     long resendAtMicros;
     long commitTime;
@@ -107,6 +114,11 @@ final class Call {
 
     final List<Lines.Line> lines = new ArrayList<>(4);
     int linesAwaited;
+
+    /** The queue of {@link Crowds} in which it waits, or last waited. */
+    @Nullable
+    Object crowd;
+
     final Patience patience = new Patience();
 
     @Nullable
@@ -126,9 +138,12 @@ final class Call {
         return Objects.requireNonNull(submission);
     }
 
-    /** Returns when it stops sending. A rerun sent at the last moment would turn a plain abort into an unknown. */
+    /** Returns when it stops sending. A call sent at the last moment would turn a plain abort into an unknown. */
     long lastSendMicros() {
-        return deadlineMicros - (runs == 1 ? 0 : Math.min(ANSWER_MICROS, (deadlineMicros - startMicros) / 10));
+        return deadlineMicros
+                - (runs == 1 && stage == Stage.RUNNING && !admitted
+                        ? 0
+                        : Math.min(ANSWER_MICROS, (deadlineMicros - startMicros) / 10));
     }
 
     boolean isInFlight() {

@@ -35,6 +35,8 @@ public final class Calls {
     /** How long a rerun may keep the process's other calls waiting in line. */
     private static final long SLOW_RUN_MICROS = Micros.ofMillis(250);
 
+    final Door door = new Door();
+
     private final Loop loop;
     private final Connection connection;
     private final Views views;
@@ -42,6 +44,7 @@ public final class Calls {
     private final Alarm sweeper;
     private final Sender sender;
     private final Lines lines = new Lines(this::onAtFrontOfLine);
+    private final Crowds crowds = new Crowds(door);
     private final Doom doom = new Doom();
     private final ViewWaits viewWaits = new ViewWaits();
 
@@ -54,7 +57,7 @@ public final class Calls {
         this.views = views;
         this.ids = ids;
         sweeper = new Alarm(loop, this::sweep);
-        sender = new Sender(connection, views);
+        sender = new Sender(connection, views, door);
     }
 
     void onRun(Call call, Run run) {
@@ -73,7 +76,10 @@ public final class Calls {
             onStopped(call, stopped.draft());
         } else if (run instanceof Run.Settled settled) {
             end(call, settled.ending());
+        } else {
+            enter(call, Stage.UNSENT);
         }
+        sendUnsent();
     }
 
     public void onCommitted(ToProcess.Committed committed) {
@@ -155,6 +161,7 @@ public final class Calls {
         if (changed) {
             viewWaits.changedIn(view).forEach(this::runAgain);
         }
+        sendUnsent();
         ids.onHeardThrough(
                 byId.isEmpty() ? view.time() : byId.values().iterator().next().earliestTime);
     }
@@ -173,7 +180,13 @@ public final class Calls {
     /** Gives the calls that were waiting for room another try, oldest first. */
     public void sendUnsent() {
         for (Call call = sender.nextUnsentIfRoom(); call != null; call = sender.nextUnsentIfRoom()) {
-            place(call, true);
+            if (call.draft != null) {
+                place(call, true);
+            } else if (loop.nowMicros() < call.lastSendMicros()) {
+                runAgain(call);
+            } else {
+                giveUp(call);
+            }
         }
     }
 
@@ -231,7 +244,7 @@ public final class Calls {
             runAgain(call);
         } else if (lostOn != null) {
             onLoss(call, lostOn);
-        } else if (hasWaitedForRoom || sender.hasRoomForNewcomer()) {
+        } else if (hasWaitedForRoom || sender.hasRoomFor(call)) {
             send(call);
         } else {
             enter(call, Stage.UNSENT);
@@ -275,7 +288,13 @@ public final class Calls {
         call.draft = null;
         call.obstacle = AbortReason.CONFLICT;
         call.contested = spot != null ? spot : call.contested;
-        if (spot != null && lines.isHeldByAnother(spot, call) && call.patience.allowsWait(call.submission(), spot)) {
+        boolean inLine =
+                spot != null && lines.isHeldByAnother(spot, call) && call.patience.allowsWait(call.submission(), spot);
+        if (spot != null && crowds.shutOut(call, inLine ? Stage.IN_LINE : Stage.AWAITING_TURN)) {
+            end(call, Setbacks.crowdedOut(call, spot));
+            return;
+        }
+        if (spot != null && inLine) {
             enter(call, Stage.IN_LINE);
             lines.join(call, spot, call.patience.keepsItsKeys());
             return;
@@ -354,6 +373,7 @@ public final class Calls {
             case RUNNING -> {
                 if (now - call.stageSinceMicros > SLOW_RUN_MICROS) {
                     lines.leave(call);
+                    sender.setTakesRoom(call, false);
                 }
             }
             case SENT -> {
@@ -395,10 +415,12 @@ public final class Calls {
     }
 
     private void enter(Call call, Stage next) {
-        sender.onStage(call, next);
+        long now = loop.nowMicros();
+        sender.onStage(call, next, now);
+        crowds.onStage(call, next, now);
         viewWaits.onStage(call, next);
         call.stage = next;
-        call.stageSinceMicros = loop.nowMicros();
+        call.stageSinceMicros = now;
     }
 
     private void end(Call call, Ending ending) {

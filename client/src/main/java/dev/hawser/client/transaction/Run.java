@@ -13,4 +13,7 @@ sealed interface Run {
 
     /** It has settled the call without the cluster. */
     record Settled(Ending ending) implements Run {}
+
+    /** The body has not run, because other calls already wait for room. */
+    record Deferred() implements Run {}
 }

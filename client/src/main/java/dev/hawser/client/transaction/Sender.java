@@ -15,19 +15,20 @@ final class Sender {
 
     private static final long MAX_RETAINED_BYTES = 256 << 20;
 
-    /** Just under what a gateway takes from one session by default, so that a burst waits here and is not refused. */
-    private static final int MAX_SENT = 8_000;
-
     private static final long SILENCE_MICROS = Micros.ofSeconds(2);
     private static final long AFTER_REFUSAL_MICROS = Micros.ofMillis(250);
 
     private final Connection connection;
     private final Views views;
     private final Set<Call> unsent = new LinkedHashSet<>();
+    private final Window window = new Window();
+    private final Door door;
     private int sentCount;
+    private int roomTaken;
     private long retainedBytes;
 
-    Sender(Connection connection, Views views) {
+    Sender(Connection connection, Views views, Door door) {
+        this.door = door;
         this.views = views;
         this.connection = connection;
     }
@@ -47,29 +48,49 @@ final class Sender {
         }
     }
 
-    void onStage(Call call, Stage next) {
+    void onStage(Call call, Stage next, long nowMicros) {
+        if (call.stage == Stage.COMMITTED) {
+            // A large attempt is slow without any queue. It is allowed a microsecond for ten bytes.
+            long transferMicros = call.submission().message.length / 10;
+            window.onBack(Math.min(call.sentMicros + transferMicros, nowMicros), nowMicros, roomTaken);
+        }
         sentCount += (next == Stage.SENT ? 1 : 0) - (call.stage == Stage.SENT ? 1 : 0);
+        boolean startsFromQueue = call.stage == Stage.UNSENT && next == Stage.RUNNING;
+        setTakesRoom(call, next == Stage.SENT || next == Stage.COMMITTED || startsFromQueue);
+        call.admitted |= next != Stage.UNSENT;
         if (call.stage == Stage.UNSENT) {
             unsent.remove(call);
+            door.backlog.onLeft(call.stageSinceMicros, nowMicros, door.callsInProgress());
         }
         if (next == Stage.UNSENT) {
             unsent.add(call);
+            door.backlog.onJoined();
+        }
+        if (door.hasQueue() == unsent.isEmpty()) {
+            door.setHasQueue(!unsent.isEmpty());
         }
     }
 
-    boolean hasRoomForNewcomer() {
-        return unsent.isEmpty() && hasRoom();
+    void setTakesRoom(Call call, boolean takesRoom) {
+        roomTaken += (takesRoom ? 1 : 0) - (call.takesRoom ? 1 : 0);
+        call.takesRoom = takesRoom;
+    }
+
+    boolean hasRoomFor(Call call) {
+        return canSend() && (call.admitted || (unsent.isEmpty() && roomTaken < window.size()));
     }
 
     /** Returns the call that has waited longest, if it can be sent now. It leaves the queue with its stage. */
     @Nullable
     Call nextUnsentIfRoom() {
-        return !unsent.isEmpty() && hasRoom() ? unsent.iterator().next() : null;
+        return !unsent.isEmpty() && roomTaken < window.size() && canSend()
+                ? unsent.iterator().next()
+                : null;
     }
 
     void transmit(Call call, long nowMicros) {
         byte[] message = call.submission().message;
-        call.copiesSent++;
+        call.sentMicros = call.copiesSent++ == 0 ? nowMicros : call.sentMicros;
         call.resendAtMicros = nowMicros + SILENCE_MICROS + message.length;
         connection.send(message);
     }
@@ -84,7 +105,7 @@ final class Sender {
         }
     }
 
-    private boolean hasRoom() {
-        return sentCount < MAX_SENT && views.areAllInSession() && connection.isUp() && !connection.isCongested();
+    private boolean canSend() {
+        return sentCount < Window.MAX_SIZE && views.areAllInSession() && connection.isUp() && !connection.isCongested();
     }
 }

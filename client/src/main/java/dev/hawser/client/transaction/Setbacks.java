@@ -6,6 +6,7 @@ import dev.hawser.RefusalReason;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.transaction.Call.Stage;
+import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.wire.Problem;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,10 @@ final class Setbacks {
         if (!connection.isAnswering()) {
             return unreachable(call, connection);
         }
-        for (ShareHandle share : call.submission().shares) {
+        if (call.submission == null) {
+            return null;
+        }
+        for (ShareHandle share : call.submission.shares) {
             if (connection.isUnavailable(share.id())) {
                 return call.refused(
                         RefusalReason.UNAVAILABLE,
@@ -40,10 +44,17 @@ final class Setbacks {
             return unreachable(call, connection);
         } else if (call.stage == Stage.SENT || (call.stage == Stage.UNSENT && !connection.isUp())) {
             return call.refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
-        } else if (call.stage == Stage.UNSENT || (call.stage == Stage.RUNNING && call.runs == 1)) {
+        } else if (call.stage == Stage.UNSENT || (call.stage == Stage.RUNNING && call.runs <= 1)) {
             return call.refused(RefusalReason.OVERLOADED, "Its deadline passed before it could be sent.");
         }
         return call.aborted(call.obstacle);
+    }
+
+    static Ending crowdedOut(Call call, Spot spot) {
+        return call.refused(
+                RefusalReason.OVERLOADED,
+                "Transactions on %s in share '%s' are started faster than they can take turns. Slow down, and try again."
+                        .formatted(CollectionKey.describe(spot.key), spot.share.name()));
     }
 
     static Ending unreachable(Call call, Connection connection) {

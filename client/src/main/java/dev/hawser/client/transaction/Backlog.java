@@ -1,0 +1,82 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.kernel.runtime.Micros;
+
+/**
+ * Decides when a queue of calls takes no more.
+ *
+ * <p>Once a call leaves after a long wait, the number of calls in progress is noted. If that goes on growing, the
+ * application starts work faster than it ends, and the queue is cut to what it serves in a second. A limit on the length
+ * or the wait alone would also refuse those who do no harm: a caller that keeps a fixed number in progress, a single
+ * burst, or what piles up during a stall.
+ */
+final class Backlog {
+    private static final long LONG_WAIT_MICROS = Micros.ofSeconds(1);
+    private static final int NO_LIMIT = Integer.MAX_VALUE;
+
+    private final int leastLimit;
+    private int length;
+    private int maxCalls = NO_LIMIT;
+    private int maxLength = NO_LIMIT;
+    private long countedSinceMicros;
+    private int leftSince;
+    private volatile boolean full;
+
+    /** A queue that is shorter than the least limit is never full. */
+    Backlog(int leastLimit) {
+        this.leastLimit = leastLimit;
+    }
+
+    void onJoined() {
+        full = ++length >= maxLength;
+    }
+
+    /** Notes that a call leaves, while so many are in progress. */
+    void onLeft(long joinedMicros, long nowMicros, int calls) {
+        length--;
+        leftSince++;
+        if (length == 0) {
+            relax();
+        } else if (maxCalls != NO_LIMIT) {
+            review(nowMicros, calls);
+        } else if (nowMicros - joinedMicros >= LONG_WAIT_MICROS) {
+            // Even a steady load comes unevenly.
+            maxCalls = calls + calls / 16 + 2;
+            startCounting(nowMicros);
+        }
+        full = length >= maxLength;
+    }
+
+    boolean isEmpty() {
+        return length == 0;
+    }
+
+    /** Tells whether a newcomer is refused. Any thread may call it. */
+    boolean isFull() {
+        return full;
+    }
+
+    private void review(long nowMicros, int calls) {
+        long countedMicros = nowMicros - countedSinceMicros;
+        if (countedMicros < LONG_WAIT_MICROS / 2) {
+            return;
+        }
+        int served = (int) (leftSince * LONG_WAIT_MICROS / countedMicros);
+        if (length < served / 2) {
+            relax();
+        } else if (maxLength != NO_LIMIT || calls > maxCalls) {
+            maxLength = Math.max(leastLimit, served);
+        }
+        startCounting(nowMicros);
+    }
+
+    private void startCounting(long nowMicros) {
+        countedSinceMicros = nowMicros;
+        leftSince = 0;
+    }
+
+    private void relax() {
+        maxCalls = NO_LIMIT;
+        maxLength = NO_LIMIT;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.transaction.Call.Stage;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the queues for contended objects short. They are apart from the queue for room, so an object that is wanted
+ * faster than it can be had costs only its own transactions a refusal.
+ */
+final class Crowds {
+    /** A key has one turn at a time, so a few hot keys do not shut out the other losers in their share. */
+    private static final int LEAST_TURNS = 4;
+
+    private final Door door;
+
+    /** By spot, of the calls in its line; and by share, of those that await turns there. */
+    private final Map<Object, Backlog> backlogs = new HashMap<>();
+
+    Crowds(Door door) {
+        this.door = door;
+    }
+
+    /** Tells whether a call that has lost is refused the stage. One that has waited before never is. */
+    boolean shutOut(Call call, Stage stage) {
+        Object queue = call.crowd == null ? queueOf(call, stage) : null;
+        Backlog backlog = queue == null ? null : backlogs.get(queue);
+        return backlog != null && backlog.isFull();
+    }
+
+    void onStage(Call call, Stage next, long nowMicros) {
+        if (call.crowd != null && (call.stage == Stage.IN_LINE || call.stage == Stage.AWAITING_TURN)) {
+            Backlog left = Objects.requireNonNull(backlogs.get(call.crowd));
+            left.onLeft(call.stageSinceMicros, nowMicros, door.callsInProgress());
+            if (left.isEmpty()) {
+                backlogs.remove(call.crowd);
+            }
+        }
+        if (next == Stage.IN_LINE || next == Stage.AWAITING_TURN) {
+            call.crowd = queueOf(call, next);
+            if (call.crowd != null) {
+                backlogs.computeIfAbsent(call.crowd, unused -> new Backlog(next == Stage.IN_LINE ? 1 : LEAST_TURNS))
+                        .onJoined();
+            }
+        }
+    }
+
+    private static @Nullable Object queueOf(Call call, Stage stage) {
+        Spot spot = call.contested;
+        return spot == null || stage == Stage.IN_LINE ? spot : spot.share;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.kernel.runtime.Micros;
+
+/**
+ * Decides how many attempts a process may have in flight, from how long they take to come back in its view.
+ *
+ * <p>That time takes in every queue on the way, whether at a lane, a leader, a hub or in the process itself. It is also
+ * how stale the process's next snapshot is, so letting it grow makes conflicts, whose reruns make it grow more. Work
+ * that waits outside the window has no snapshot yet, and costs the cluster nothing.
+ */
+final class Window {
+    /** Just under what a gateway takes from one session by default, so that a burst waits here and is not refused. */
+    static final int MAX_SIZE = 8_000;
+
+    static final int MIN_SIZE = 4;
+
+    private static final long ROUND_MICROS = Micros.ofMillis(100);
+
+    /** The queueing that is put up with, beyond twice the time that a commit takes on an idle cluster. */
+    private static final long TARGET_MICROS = Micros.ofMillis(80);
+
+    private static final double DEEPEST_CUT = 0.5;
+    private static final double LIGHTEST_CUT = 0.85;
+
+    private static final long RATE_PERIOD_MICROS = Micros.ofSeconds(1);
+    private static final double BEST_RATE_DECAY = 0.95;
+
+    /** With less than this part of its best rate, a process is held back too hard. */
+    private static final double STARVED = 0.7;
+
+    private int size = MAX_SIZE;
+    private long idleMicros = Micros.ofSeconds(10);
+
+    /** Attempts sent before then say nothing new. So a stall makes one slow round, however many it held up. */
+    private long slowAtMicros = Long.MIN_VALUE;
+
+    private boolean lastRoundWasSlow;
+    private long roundStartMicros;
+    private int samples;
+    private int slowSamples;
+    private long totalMicros;
+    private int mostInFlight;
+
+    private long periodStartMicros;
+    private int backInPeriod;
+    private double bestPerMicro;
+
+    int size() {
+        return size;
+    }
+
+    /** Notes that an attempt has come back, while so many were in flight. */
+    void onBack(long sentMicros, long nowMicros, int inFlight) {
+        countForRate(nowMicros);
+        if (sentMicros < slowAtMicros) {
+            return;
+        }
+        if (samples++ == 0) {
+            roundStartMicros = nowMicros;
+        }
+        long tookMicros = nowMicros - sentMicros;
+        totalMicros += tookMicros;
+        slowSamples += tookMicros > allowedMicros() ? 1 : 0;
+        mostInFlight = Math.max(mostInFlight, inFlight);
+        if (nowMicros - roundStartMicros >= ROUND_MICROS) {
+            endRound(nowMicros);
+        }
+    }
+
+    private void countForRate(long nowMicros) {
+        backInPeriod++;
+        long periodMicros = nowMicros - periodStartMicros;
+        if (periodMicros < RATE_PERIOD_MICROS) {
+            return;
+        }
+        double perMicro = (double) backInPeriod / periodMicros;
+        if (lastRoundWasSlow && size <= leastSize() && (size == MIN_SIZE || perMicro < STARVED * bestPerMicro)) {
+            // Holding back has not helped, so the way itself has become longer.
+            idleMicros += allowedMicros() / 8;
+        }
+        bestPerMicro = Math.max(perMicro, BEST_RATE_DECAY * bestPerMicro);
+        periodStartMicros = nowMicros;
+        backInPeriod = 0;
+    }
+
+    private void endRound(long nowMicros) {
+        long meanMicros = totalMicros / samples;
+        boolean slow = slowSamples > samples / 2;
+        if (!slow) {
+            size = Math.min(MAX_SIZE, size + 1 + size / 4);
+        } else if (lastRoundWasSlow) {
+            shrink(meanMicros);
+        }
+        idleMicros = Math.min(idleMicros, meanMicros);
+        slowAtMicros = slow ? nowMicros : slowAtMicros;
+        lastRoundWasSlow = slow;
+        samples = 0;
+        slowSamples = 0;
+        totalMicros = 0;
+        mostInFlight = 0;
+    }
+
+    private void shrink(long meanMicros) {
+        double cut = Math.max(DEEPEST_CUT, Math.min(LIGHTEST_CUT, (double) allowedMicros() / meanMicros));
+        size = Math.max(leastSize(), (int) (cut * Math.min(size, mostInFlight)));
+    }
+
+    /** What carries the best recent rate. Without it, a busy process gives way to the quiet ones until it has nothing. */
+    private int leastSize() {
+        return (int) Math.max(MIN_SIZE, Math.min(MAX_SIZE, bestPerMicro * allowedMicros()));
+    }
+
+    private long allowedMicros() {
+        return 2 * idleMicros + TARGET_MICROS;
+    }
+}

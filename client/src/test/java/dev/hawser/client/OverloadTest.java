@@ -1,0 +1,154 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.wire.ToGateway;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A client against a cluster that commits a thousand attempts a second, in the order of their arrival. */
+class OverloadTest extends ClientStory {
+    private static final int STEP_MILLIS = 10;
+    private static final int CAPACITY_PER_STEP = 10;
+
+    private record Queued(Attempt attempt, long readyMillis) {}
+
+    private final Deque<Queued> atCluster = new ArrayDeque<>();
+    private final Set<Object> seen = new HashSet<>();
+    private final List<Outcome<?>> failed = new ArrayList<>();
+    private long nowMillis;
+    private long time = 100;
+    private int distanceMillis;
+    private boolean stalled;
+    private int started;
+    private int bodiesRun;
+    private int committed;
+
+    @Test
+    void twiceTheCapacityKeepsTheClusterBusyWithAShortQueueAndTheRestIsRefusedUnrun() {
+        run(2, () -> start(5));
+        run(5, () -> start(20));
+
+        committed = 0;
+        run(10, () -> {
+            start(20);
+            assertThat(atCluster).hasSizeLessThan(300);
+        });
+        assertThat(committed).isEqualTo(10_000);
+        assertThat(failed).hasSizeGreaterThan(9_000).allMatch(OverloadTest::isOverloaded);
+
+        run(3, () -> start(5));
+        assertThat(atCluster).isEmpty();
+        assertThat(bodiesRun + failed.size()).isEqualTo(started);
+    }
+
+    @Test
+    void aCallerThatKeepsThousandsInProgressGetsAllTheCapacityAndNoRefusal() {
+        run(1, () -> start(5));
+        committed = 0;
+        started = 0;
+        run(20, () -> start(4_000 - (started - committed)));
+
+        assertThat(committed).isEqualTo(20_000);
+        assertThat(failed).isEmpty();
+    }
+
+    @Test
+    void aStallAtNormalLoadRefusesNothing() {
+        run(2, () -> start(7));
+        stalled = true;
+        run(1, () -> start(7));
+        stalled = false;
+        run(5, () -> start(7));
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isEqualTo(started);
+    }
+
+    @Test
+    void aClusterThatMovesFarAwayIsNotTakenForAnOverloadedOneForLong() {
+        run(2, () -> start(5));
+        distanceMillis = 200;
+        run(20, () -> start(5));
+
+        failed.clear();
+        committed = 0;
+        run(10, () -> start(5));
+        assertThat(failed).isEmpty();
+        assertThat(committed).isGreaterThan(4_900);
+    }
+
+    @Test
+    void anObjectThatIsWantedTooOftenCostsOnlyItsOwnTransactions() {
+        List<CompletableFuture<Outcome<Integer>>> hot = new ArrayList<>();
+        run(15, () -> {
+            start(5);
+            for (int i = 0; i < 3; i++) {
+                hot.add(client.transactAsync(tx -> {
+                    write(tx, "yard", "slot", read(tx, "yard", "slot").length() + "/" + tx.id());
+                    return 0;
+                }));
+            }
+        });
+        run(2, () -> start(5));
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isEqualTo(started);
+        assertThat(hot).allMatch(CompletableFuture::isDone);
+        assertThat(hot.stream().map(CompletableFuture::join).filter(outcome -> !isOverloaded(outcome)))
+                .hasSizeGreaterThan(1_400)
+                .allMatch(Outcome.Committed.class::isInstance);
+    }
+
+    private static boolean isOverloaded(Outcome<?> outcome) {
+        return outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED;
+    }
+
+    private void start(int calls) {
+        for (int i = 0; i < calls; i++) {
+            String key = "key" + started++;
+            var unused = client.runAsync(tx -> {
+                        bodiesRun++;
+                        write(tx, "berth", key, "x");
+                    })
+                    .thenAccept(this::count);
+        }
+    }
+
+    private void count(Outcome<?> outcome) {
+        if (outcome instanceof Outcome.Committed) {
+            committed++;
+        } else {
+            failed.add(outcome);
+        }
+    }
+
+    private void run(int seconds, Runnable eachStep) {
+        for (int step = 0; step < seconds * 1_000 / STEP_MILLIS; step++) {
+            eachStep.run();
+            for (ToGateway.Submit submit : gateway.takeAll(ToGateway.Submit.class)) {
+                if (seen.add(submit.attempt().id())) {
+                    atCluster.add(new Queued(submit.attempt(), nowMillis + distanceMillis));
+                }
+            }
+            loop.passMillis(STEP_MILLIS);
+            nowMillis += STEP_MILLIS;
+            for (int served = 0; served < CAPACITY_PER_STEP && canServe(); served++) {
+                commit(atCluster.remove().attempt(), ++time);
+            }
+        }
+    }
+
+    private boolean canServe() {
+        return !stalled && !atCluster.isEmpty() && atCluster.element().readyMillis() <= nowMillis;
+    }
+}
