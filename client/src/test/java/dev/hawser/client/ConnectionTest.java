@@ -79,6 +79,30 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void aFrozenGatewayIsLeftAsSoonAsAnotherAnswers() {
+        loop.passMillis(2_000);
+        gateway.frozen.add(gateway.dialled.get(0));
+        var call = rewriteSlot("!");
+        loop.passMillis(600);
+
+        commit(submitted(), 101);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aGatewayIsKeptThroughASilenceThatAllShare() {
+        loop.passMillis(2_000);
+        gateway.answering = false;
+        loop.passMillis(1_000);
+        gateway.answering = true;
+        loop.passMillis(3_000);
+
+        assertThat(gateway.takeAll(ToGateway.Hello.class))
+                .singleElement()
+                .satisfies(scouts -> assertThat(scouts.shares()).isEmpty());
+    }
+
+    @Test
     void aCommitWaitsOutABriefReconnect() {
         gateway.breakLink();
         var call = rewriteSlot("!");

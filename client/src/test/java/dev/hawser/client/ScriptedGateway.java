@@ -21,6 +21,7 @@ final class ScriptedGateway implements Dialer {
 
     final List<String> dialled = new ArrayList<>();
     final Set<String> down = new HashSet<>();
+    final Set<String> frozen = new HashSet<>();
     final List<byte[]> linkMessages = new ArrayList<>();
     List<String> advertised = List.of();
     List<Integer> unavailable = List.of();
@@ -39,7 +40,7 @@ final class ScriptedGateway implements Dialer {
     @Override
     public Link dial(String address, Link.Listener listener) {
         dialled.add(address);
-        var link = new ScriptedLink(listener);
+        var link = new ScriptedLink(address, listener);
         current = link;
         if (down.contains(address)) {
             link.open = false;
@@ -85,10 +86,12 @@ final class ScriptedGateway implements Dialer {
     }
 
     private final class ScriptedLink implements Link {
+        final String address;
         final Link.Listener listener;
         boolean open = true;
 
-        ScriptedLink(Link.Listener listener) {
+        ScriptedLink(String address, Link.Listener listener) {
+            this.address = address;
             this.listener = listener;
         }
 
@@ -104,7 +107,7 @@ final class ScriptedGateway implements Dialer {
 
         @Override
         public void send(byte[] bytes) {
-            if (!open) {
+            if (!open || frozen.contains(address)) {
                 return;
             }
             linkMessages.add(bytes);

@@ -34,6 +34,19 @@ final class AddressBook {
         return address;
     }
 
+    /** Returns the address that {@link #next} will, having passed over the one to avoid. There must be another. */
+    String peekOtherThan(String avoided) {
+        for (int passed = 0; passed < size() && peek().equals(avoided); passed++) {
+            next();
+        }
+        return peek();
+    }
+
+    private String peek() {
+        int position = triedInPass % size();
+        return position >= given.size() ? learned.get(position - given.size()) : given.get(nextGiven);
+    }
+
     /** Notes that a session works well, so that the search after it starts with the given addresses again. */
     void restartPass() {
         triedInPass = 0;

@@ -43,6 +43,7 @@ public final class Connection {
     private final Tokens tokens;
     private final Probes probes = new Probes();
     private final Moves moves = new Moves();
+    private final Lookout lookout;
     private final Alarm redial;
     private @Nullable AddressBook addresses;
     private @Nullable Timer ticker;
@@ -61,6 +62,7 @@ public final class Connection {
         this.dialer = dialer;
         this.listener = listener;
         tokens = new Tokens(settings.token(), settings.executor(), loop);
+        lookout = new Lookout(loop, probes, this::scoutFor);
         redial = new Alarm(loop, this::dial);
         trouble = new Problem(Problem.Code.UNAVAILABLE, "None of " + settings.addresses() + " has answered yet.");
     }
@@ -123,6 +125,7 @@ public final class Connection {
     public void close(Problem why) {
         trouble = why;
         redial.cancel();
+        lookout.onSessionEnded();
         if (ticker != null) {
             ticker.cancel();
         }
@@ -161,6 +164,7 @@ public final class Connection {
     private void tend(Session current) {
         current.renew(tokens.current());
         send(new ToGateway.Probe(probes.next(loop.nowMicros())));
+        lookout.onProbed(current);
         if (current.ageTicks() >= SETTLED_TICKS) {
             failedSessions = 0;
         }
@@ -172,6 +176,21 @@ public final class Connection {
         } else if (addresses().size() > 1 && moves.onDegradedTick(loop.random())) {
             abandon(current, "it cannot reach some of the open shares");
         }
+    }
+
+    private @Nullable Scout scoutFor(Session silent) {
+        if (addresses().size() == 1 || silent.isUploading()) {
+            return null;
+        }
+        var hello = new ToGateway.Hello(ToGateway.VERSION, cluster, tokens.current(), 0, List.of());
+        return new Scout(dialer, addresses().peekOtherThan(silent.address), hello, () -> {
+            addresses().peekOtherThan(silent.address);
+            abandon(silent, "it does not answer, and another does");
+        });
+    }
+
+    void onHeard() {
+        lookout.onHeard();
     }
 
     void onMessage(Session from, ToProcess message) {
@@ -236,6 +255,7 @@ public final class Connection {
             LOG.info("Reconnecting, which is logged at most once a minute. {}", problem.text());
         }
         lost.close();
+        lookout.onSessionEnded();
         session = null;
         trouble = problem;
         tokens.refresh();

@@ -53,6 +53,10 @@ final class Session implements Link.Listener {
         return link.isCongested();
     }
 
+    boolean isUploading() {
+        return uploadTicks > 0;
+    }
+
     void send(byte[] message) {
         if (message.length >= UPLOAD_BYTES_PER_TICK) {
             // Probes queue behind it. Dropping the link for that would only start the upload again.
@@ -86,6 +90,7 @@ final class Session implements Link.Listener {
 
     @Override
     public void onMessage(byte[] bytes) {
+        connection.onHeard();
         for (var in = new ByteReader(bytes); in.hasMore() && !closed; ) {
             ToProcess message = ToProcess.read(in);
             if (!welcomed && !(message instanceof ToProcess.Goodbye)) {
