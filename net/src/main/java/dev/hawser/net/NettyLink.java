@@ -135,6 +135,13 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!closed && listener != null) {
+            listener.onBytes();
+        }
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         outbox.flushSoon();
     }

@@ -32,6 +32,11 @@ public final class ByteReader {
         return this;
     }
 
+    /** Returns how many more items the limit allows. */
+    public long itemsAllowed() {
+        return itemsAllowed;
+    }
+
     public boolean hasMore() {
         return position < end;
     }

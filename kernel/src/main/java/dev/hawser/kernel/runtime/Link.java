@@ -21,6 +21,9 @@ public interface Link {
     interface Listener {
         void onMessage(byte[] message);
 
+        /** Bytes have arrived, which may be only part of a message. Not every link can tell. */
+        default void onBytes() {}
+
         /** The link is no longer congested. */
         void onDrained();
 

@@ -84,6 +84,10 @@ final class ScriptedProcess implements Link {
         }
     }
 
+    void sendPartOfAPacket() {
+        gateway.onBytes();
+    }
+
     long probe() {
         say(new ToGateway.Probe(++probes));
         return probes;

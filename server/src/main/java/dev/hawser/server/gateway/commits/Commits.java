@@ -85,7 +85,7 @@ public final class Commits {
             return;
         }
         NavigableMap<Integer, List<Part>> partsByGroup = split(caller, attempt);
-        problem = whyNotNow(from, partsByGroup.keySet());
+        problem = whyNotNow(from, attempt, partsByGroup.keySet());
         if (problem != null || !from.account().tryTake(bytes)) {
             refuse(caller, id, problem != null ? problem : OVERLOADED);
             return;
@@ -130,13 +130,13 @@ public final class Commits {
         return partsByGroup;
     }
 
-    private @Nullable Problem whyNotNow(Committer from, Set<Integer> groups) {
+    private @Nullable Problem whyNotNow(Committer from, Attempt attempt, Set<Integer> groups) {
         for (int group : groups) {
             if (routes.isUnreachable(group)) {
                 return Routes.unavailable(group);
             }
-            // A process with nothing else in flight is not the cause of an overload.
-            if (load(group).isFull() && !from.account().isEmpty()) {
+            // A process with nothing else in flight is not the cause of an overload, and a rerun has been paid for.
+            if (load(group).isFull() && !from.account().isEmpty() && attempt.rank() == 0) {
                 return OVERLOADED;
             }
         }

@@ -5,15 +5,21 @@ import dev.hawser.kernel.runtime.Micros;
 /**
  * Watches how long one group takes to vote. While most votes are slow, the group is given only as much as it gets
  * through in half a second, which keeps it busy and keeps the wait bounded whatever its capacity is.
+ *
+ * <p>Clients hold back long before this. It is for those that don't, and for crowds of which each sends little.
  */
 final class GroupLoad {
     private static final long WINDOW_MICROS = Micros.ofMillis(500);
     private static final long SLOW_MICROS = Micros.ofMillis(400);
+    private static final long STALL_MICROS = Micros.ofMillis(300);
+    private static final long STALLS_APART_MICROS = Micros.ofSeconds(3);
     private static final int MIN_LIMIT = 256;
 
     private int awaited;
     private int limit = Integer.MAX_VALUE;
     private long usualMicros;
+    private long votedAtMicros;
+    private long stallEndedAtMicros = Long.MIN_VALUE;
     private long windowStartMicros;
     private int votes;
     private int slowVotes;
@@ -27,7 +33,14 @@ final class GroupLoad {
         awaited++;
     }
 
-    void voted(long tookMicros) {
+    void voted(long askedAtMicros, long nowMicros) {
+        // A failover makes all that it held up slow at once, which says nothing of the load, unless it keeps happening.
+        if (nowMicros - Math.max(votedAtMicros, askedAtMicros) > STALL_MICROS
+                && nowMicros >= stallEndedAtMicros + STALLS_APART_MICROS) {
+            stallEndedAtMicros = nowMicros;
+        }
+        votedAtMicros = nowMicros;
+        long tookMicros = nowMicros - Math.max(askedAtMicros, stallEndedAtMicros);
         awaited--;
         votes++;
         totalMicros += tookMicros;

@@ -109,7 +109,7 @@ final class InFlight {
 
         void voted(long nowMicros) {
             awaited = false;
-            load.voted(nowMicros - askedAtMicros);
+            load.voted(askedAtMicros, nowMicros);
         }
 
         void abandon() {

@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
 final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_ITEMS_PER_PACKET = 2_000_000;
+    private static final int MAX_MESSAGES_PER_PACKET = 65_536;
+
+    /** A session that sends more items than this in a tick is not read for a microsecond each. */
+    private static final int FREE_ITEMS_PER_TICK = 100_000;
     /** A live process probes far more often. A dead one must not keep others waiting for all of a long lease. */
     private static final long TURN_SILENCE_MICROS = Micros.ofMillis(1_500);
 
@@ -34,6 +38,7 @@ final class Connection implements Link.Listener {
 
     private final long number;
     private final Services services;
+    private final Link link;
     private final Outlet outlet;
     private final Consumer<Connection> onClosed;
     private boolean greeted;
@@ -45,9 +50,13 @@ final class Connection implements Link.Listener {
     /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
     private long silenceMicros;
 
+    private long owedMicros;
+    private boolean resting;
+
     Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
         this.number = number;
         this.services = services;
+        this.link = link;
         this.onClosed = onClosed;
         this.outlet = new Outlet(services.routes().loop(), link, services.counts(), this::beforeFlush);
     }
@@ -65,13 +74,45 @@ final class Connection implements Link.Listener {
     public void onMessage(byte[] bytes) {
         silenceMicros = 0;
         try {
-            for (var in = new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET); in.hasMore() && !closed; ) {
+            var in = new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET);
+            int messages = 0;
+            while (in.hasMore() && !closed) {
+                ByteReader.require(++messages <= MAX_MESSAGES_PER_PACKET, "a packet has too many messages");
                 int start = in.position();
                 ToGateway message = ToGateway.read(in);
                 take(message, in.position() - start - 1);
             }
+            charge(messages + MAX_ITEMS_PER_PACKET - in.itemsAllowed());
         } catch (MalformedException malformed) {
             dismiss(new Problem(Code.MALFORMED, String.valueOf(malformed.getMessage())));
+        }
+    }
+
+    /** A large packet holds up the whole lane. It cannot be refused, as a bulk load sends such, but it can be rare. */
+    private void charge(long items) {
+        owedMicros += items;
+        if (owedMicros > FREE_ITEMS_PER_TICK && !resting && !closed) {
+            resting = true;
+            link.setReading(false);
+        }
+    }
+
+    private void payOff(long tickMicros) {
+        owedMicros = resting ? Math.max(0, owedMicros - tickMicros) : 0;
+        if (resting) {
+            silenceMicros = 0;
+            resting = owedMicros > 0;
+            if (!resting) {
+                link.setReading(true);
+            }
+        }
+    }
+
+    /** A long upload is not silence. The port ends one that only drips. */
+    @Override
+    public void onBytes() {
+        if (session != null) {
+            silenceMicros = 0;
         }
     }
 
@@ -130,8 +171,8 @@ final class Connection implements Link.Listener {
         Problem problem = hello.operator() && !identity.isAdmin()
                 ? new Problem(Code.FORBIDDEN, "an operator's session takes the admin right on every share")
                 : Rights.lacking(identity, Right.READ, Rights.names(shares));
-        if (problem != null) {
-            dismiss(problem);
+        if (problem != null || !services.reception().tryEnterAs(identity)) {
+            dismiss(problem != null ? problem : Reception.FULL_FOR_IDENTITY);
             return;
         }
         Catalog catalog = services.catalog();
@@ -174,6 +215,7 @@ final class Connection implements Link.Listener {
     }
 
     void tick(long tickMicros) {
+        payOff(tickMicros);
         silenceMicros += tickMicros;
         if (silenceMicros
                 > (session == null ? HELLO_PATIENCE_MICROS : services.settings().silenceMicros())) {
@@ -214,6 +256,7 @@ final class Connection implements Link.Listener {
             services.reception().leave();
         }
         if (session != null) {
+            services.reception().leaveAs(session.identity());
             session.close();
         }
         outlet.close();

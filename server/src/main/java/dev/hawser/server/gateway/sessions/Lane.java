@@ -77,6 +77,7 @@ public final class Lane {
                 turns,
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, MAX_REQUEST_BYTES),
+                new Origins(loop),
                 counts);
     }
 
@@ -141,6 +142,7 @@ public final class Lane {
         services.commits().tick();
         services.turns().tick();
         services.resolver().tick();
+        services.origins().tick();
         boolean inTouch = services.routes().hub().isInTouch();
         for (Connection connection : List.copyOf(connections.values())) {
             connection.tick(TICK_MICROS);

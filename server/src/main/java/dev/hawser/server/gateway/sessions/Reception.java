@@ -3,7 +3,10 @@ package dev.hawser.server.gateway.sessions;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.hub.Hub;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +17,14 @@ public final class Reception {
     static final Problem NO_CLUSTER = new Problem(Code.TRY_ELSEWHERE, "the server has not found its cluster yet");
     static final Problem FULL = new Problem(Code.TRY_ELSEWHERE, "the gateway has as many sessions as it may");
 
+    static final Problem FULL_FOR_IDENTITY =
+            new Problem(Code.TRY_ELSEWHERE, "the gateway has as many sessions of this identity as it may");
+
     private final int maxSessions;
     private final Hub hub;
     private final Catalog catalog;
     private final AtomicInteger sessions = new AtomicInteger();
+    private final Map<Integer, Integer> sessionsByOwner = new HashMap<>();
     private volatile boolean draining;
 
     public Reception(int maxSessions, Hub hub, Catalog catalog) {
@@ -48,6 +55,20 @@ public final class Reception {
     /** Takes a place for a session, if there is one. */
     boolean tryEnter() {
         return sessions.getAndUpdate(count -> Math.min(count + 1, maxSessions)) < maxSessions;
+    }
+
+    /** Counts a session to its identity, unless that would leave others less than a quarter of the places. */
+    synchronized boolean tryEnterAs(Identity identity) {
+        int own = sessionsByOwner.getOrDefault(identity.owner(), 0);
+        if (own >= maxSessions - maxSessions / 4 && !identity.isAdmin()) {
+            return false;
+        }
+        sessionsByOwner.put(identity.owner(), own + 1);
+        return true;
+    }
+
+    synchronized void leaveAs(Identity identity) {
+        sessionsByOwner.computeIfPresent(identity.owner(), (owner, own) -> own == 1 ? null : own - 1);
     }
 
     void leave() {

@@ -32,15 +32,17 @@ final class Requests {
     private final Services services;
     private final Caller caller;
     private final FrameStream frames;
+    private final Origins.OfSession origins;
     private final Budget.Account account;
     private final Loop loop;
     private final int maxOpenShares;
 
-    Requests(Services services, Caller caller, FrameStream frames, int maxOpenShares) {
+    Requests(Services services, Caller caller, FrameStream frames, Origins.OfSession origins, int maxOpenShares) {
         this.maxOpenShares = maxOpenShares;
         this.services = services;
         this.caller = caller;
         this.frames = frames;
+        this.origins = origins;
         this.account = services.requests().newAccount();
         this.loop = services.routes().loop();
     }
@@ -110,7 +112,8 @@ final class Requests {
         Problem forbidden = resolve.id().owner() == identity.owner() || identity.isAdmin()
                 ? null
                 : new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
-        if (admit(resolve.request(), bytes, forbidden)) {
+        Problem problem = forbidden != null || origins.admit(resolve.id()) ? forbidden : Origins.TOO_MANY;
+        if (admit(resolve.request(), bytes, problem)) {
             services.resolver().resolve(resolve.id(), answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(resolve.request(), outcome.resolution(), outcome.time()));
                 frames.hurry(outcome.time());

@@ -30,6 +30,7 @@ record Services(
         Turns turns,
         Resolver resolver,
         Budget requests,
+        Origins origins,
         Counts counts) {
 
     /** Checks a token, and answers on the lane's loop. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -31,6 +32,7 @@ final class Session implements Caller {
     private final Committer committer;
     private final TurnTaker turnTaker;
     private final Requests requests;
+    private final Origins.OfSession origins;
     private final boolean operators;
     private Identity identity;
     private long identifiedAtMicros;
@@ -59,18 +61,16 @@ final class Session implements Caller {
                 services.hold(shares, identity));
         this.committer = services.commits().newCommitter(this);
         this.turnTaker = services.turns().newTaker(this);
+        this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
-        this.requests = new Requests(services, this, frames, operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
+        this.requests =
+                new Requests(services, this, frames, origins, operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
     }
 
     /** Takes a message that came in so many bytes. */
     void take(ToGateway message, int bytes) {
         if (message instanceof ToGateway.Submit submit) {
-            // A process that is about to be sent elsewhere submits the attempt again there, and a refusal would fail
-            // it.
-            if (!services.reception().isDraining()) {
-                services.commits().submit(committer, submit.attempt(), bytes);
-            }
+            submit(submit.attempt(), bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
             services.turns().ask(turnTaker, ask, bytes);
         } else if (message instanceof ToGateway.EndTurn end) {
@@ -85,6 +85,18 @@ final class Session implements Caller {
             renewNext();
         } else {
             requests.take(message, bytes);
+        }
+    }
+
+    private void submit(Attempt attempt, int bytes) {
+        // A process that is about to be sent elsewhere submits the attempt again there, and a refusal would fail it.
+        if (services.reception().isDraining()) {
+            return;
+        }
+        if (origins.admit(attempt.id())) {
+            services.commits().submit(committer, attempt, bytes);
+        } else {
+            send(new ToProcess.Refused(attempt.id(), attempt.number(), Origins.TOO_MANY));
         }
     }
 

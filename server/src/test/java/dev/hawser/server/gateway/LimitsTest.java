@@ -1,0 +1,109 @@
+package dev.hawser.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.peers.ToGroup.Validate;
+import dev.hawser.server.peers.Vote;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What one session, or one identity, can take of a gateway. */
+class LimitsTest {
+    private final Scene scene = new Scene(GatewaySettings.DEFAULT.withLimits(8, 20_000, 40_000));
+    private final ScriptedProcess process = scene.process(scene.yard);
+
+    @Test
+    void anIdentityLeavesAQuarterOfTheSessionsToOthers() {
+        scene.identities.put("greedy", new Identity("greedy", 1, Identity.FOREVER, List.of()));
+        scene.identities.put("modest", new Identity("modest", 2, Identity.FOREVER, List.of()));
+        List<ScriptedProcess> taken =
+                IntStream.range(0, 6).mapToObj(i -> scene.processAs("greedy")).toList();
+
+        assertThat(scene.processAs("greedy").goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+        assertThat(scene.processAs("modest").closed).isFalse();
+        taken.get(0).disconnect();
+        assertThat(scene.processAs("greedy").closed).isFalse();
+    }
+
+    @Test
+    void inventedOriginsRunOutWhileKnownOnesAndNewcomersGoOn() {
+        scene.submit(process, scene.yard);
+        for (int origin = 100; origin < 10_200; origin++) {
+            process.say(new ToGateway.Submit(scene.attempt(new TxId(0, origin, 1), scene.yard)));
+        }
+        assertThat(process.take(Refused.class))
+                .hasSize(97)
+                .allMatch(refused -> refused.problem().code() == Code.OVERLOADED);
+        scene.first.take(Validate.class);
+
+        process.say(new ToGateway.Submit(scene.attempt(new TxId(0, 10_100, 2), scene.yard)));
+        scene.submit(scene.process(scene.yard), scene.yard);
+        assertThat(scene.first.take(Validate.class)).hasSize(2);
+    }
+
+    @Test
+    void aSessionIsNotReadForAWhileAfterAHugePacket() {
+        List<Span> reads = IntStream.range(0, 300_000)
+                .<Span>mapToObj(key -> Key.of(Integer.toString(1_000_000 + key)))
+                .toList();
+        var part = new Part(scene.yard.id(), reads, List.of(), List.of());
+        process.say(new ToGateway.Submit(new Attempt(scene.newId(0), 1, 0, Scene.START, 0, List.of(part))));
+
+        scene.runMillis(250);
+        assertThat(process.reading).isFalse();
+        scene.runMillis(150);
+        assertThat(process.reading).isTrue();
+        assertThat(process.closed).isFalse();
+    }
+
+    @Test
+    void aPacketOfEndlessTinyMessagesCostsTheSession() {
+        var closes = new ToGateway[70_000];
+        Arrays.fill(closes, new ToGateway.Close(99));
+        process.say(closes);
+        assertThat(process.goodbye()).isEqualTo(Code.MALFORMED);
+    }
+
+    @Test
+    void aSlowUploadIsNotSilence() {
+        process.stopProbing();
+        for (int second = 0; second < 30; second++) {
+            process.sendPartOfAPacket();
+            scene.runMillis(1_000);
+        }
+        assertThat(process.closed).isFalse();
+    }
+
+    @Test
+    void whatPilesUpInAStallIsNotTakenForOverload() {
+        var seen = new LinkedHashSet<TxId>();
+        Deque<Attempt> queue = new ArrayDeque<>();
+        for (int millis = 0; millis < 3_000; millis++) {
+            scene.submit(process, scene.yard);
+            for (Validate validate : scene.first.take(Validate.class)) {
+                if (seen.add(validate.attempt().id())) {
+                    queue.add(validate.attempt());
+                }
+            }
+            for (int served = 0; served < 4 && millis >= 950 && !queue.isEmpty(); served++) {
+                scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
+            }
+            scene.runMillis(1);
+        }
+        assertThat(process.take(Refused.class)).isEmpty();
+    }
+}
