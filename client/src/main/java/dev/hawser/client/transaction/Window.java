@@ -25,8 +25,9 @@ final class Window {
 
     private static final long RATE_PERIOD_MICROS = Micros.ofSeconds(1);
     private static final double BEST_RATE_DECAY = 0.95;
+    private static final double REMEMBERED_RATE_DECAY = 0.99;
 
-    /** With less than this part of its best rate, a process is held back too hard. */
+    /** With less than this part of the rate that it remembers, a process is held back too hard. */
     private static final double STARVED = 0.7;
 
     private int size = MAX_SIZE;
@@ -36,6 +37,7 @@ final class Window {
     private long slowAtMicros = Long.MIN_VALUE;
 
     private boolean lastRoundWasSlow;
+    private long lastMeanMicros;
     private long roundStartMicros;
     private int samples;
     private int slowSamples;
@@ -45,6 +47,7 @@ final class Window {
     private long periodStartMicros;
     private int backInPeriod;
     private double bestPerMicro;
+    private double rememberedPerMicro;
 
     int size() {
         return size;
@@ -75,10 +78,14 @@ final class Window {
             return;
         }
         double perMicro = (double) backInPeriod / periodMicros;
-        if (lastRoundWasSlow && size <= leastSize() && (size == MIN_SIZE || perMicro < STARVED * bestPerMicro)) {
-            // Holding back has not helped, so the way itself has become longer.
-            idleMicros += allowedMicros() / 8;
+        boolean starved = size == MIN_SIZE || perMicro < STARVED * rememberedPerMicro;
+        if (starved && lastRoundWasSlow && size <= leastSize()) {
+            // Holding back has cost throughput and not cured the delay, so the way itself has become longer.
+            long toAllowMicros = Math.min(lastMeanMicros + lastMeanMicros / 4, 3 * allowedMicros());
+            idleMicros = Math.max(idleMicros, (toAllowMicros - TARGET_MICROS) / 2);
+            rememberedPerMicro = 0;
         }
+        rememberedPerMicro = Math.max(perMicro, REMEMBERED_RATE_DECAY * rememberedPerMicro);
         bestPerMicro = Math.max(perMicro, BEST_RATE_DECAY * bestPerMicro);
         periodStartMicros = nowMicros;
         backInPeriod = 0;
@@ -95,6 +102,7 @@ final class Window {
         idleMicros = Math.min(idleMicros, meanMicros);
         slowAtMicros = slow ? nowMicros : slowAtMicros;
         lastRoundWasSlow = slow;
+        lastMeanMicros = meanMicros;
         samples = 0;
         slowSamples = 0;
         totalMicros = 0;
