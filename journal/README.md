@@ -12,6 +12,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
 | [client-views](client-views.md) | Which structure lets a process keep old snapshots cheaply? |
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
+| [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
