@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Outcome;
 import dev.hawser.TransactionOptions;
+import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -143,7 +145,7 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
-    void aTurnAlsoClaimsWhatEarlierRunsLostOnAndReadsWhatWasWrittenBlindly() {
+    void aTurnAlsoClaimsWhatEarlierRunsLostOn() {
         client.runAsync(tx -> write(tx, "yard", tx.attempt() == 1 ? "slot" : "other", "x"));
         deny(submitted(), Denial.Reason.BLOCKED, 7);
         gateway.send(grantOf(asked()));
@@ -151,7 +153,16 @@ class ContentionTest extends ClientStory {
         gateway.send(new ToProcess.Denied(second.id(), 2, 7, Denial.of(Denial.Reason.ABANDONED)));
 
         assertThat(asked().claims())
-                .containsExactlyInAnyOrder(READS_SLOT, WRITES_SLOT, new Claim(YARD, Key.of("other"), Claim.Mode.WRITE));
+                .containsExactlyInAnyOrder(WRITES_SLOT, new Claim(YARD, Key.of("other"), Claim.Mode.WRITE));
+    }
+
+    @Test
+    void aBlockedAddAlsoClaimsARead() {
+        client.runAsync(tx -> Raw.writer(tx, "yard").write(new Change.Add(Key.of("slot"), 1)));
+        deny(submitted(), Denial.Reason.BLOCKED, 7);
+
+        assertThat(asked().claims())
+                .containsExactlyInAnyOrder(READS_SLOT, new Claim(YARD, Key.of("slot"), Claim.Mode.COMMUTE));
     }
 
     @Test
@@ -165,7 +176,8 @@ class ContentionTest extends ClientStory {
         deny(submitted(), Denial.Reason.BLOCKED, 7);
 
         assertThat(asked().claims())
-                .hasSize(3)
+                .hasSize(2)
+                .contains(WRITES_SLOT)
                 .anyMatch(claim -> claim.share() == BERTH && claim.span().contains(Key.of("key999")));
     }
 
