@@ -8,6 +8,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Committing** | |
 | [commit-protocol](commit-protocol.md) | How do several groups commit as one, with no coordinator to lose? |
 | [conflicts-within-a-process](conflicts-within-a-process.md) | What if a transaction's rivals are in its own process? |
+| [overload](overload.md) | Where should work wait when there is too much of it, and who is refused? |
 | **Views** | |
 | [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
 | [client-views](client-views.md) | Which structure lets a process keep old snapshots cheaply? |

@@ -11,7 +11,6 @@ import dev.hawser.client.values.CollectionKey;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +53,6 @@ final class Call {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Call.class);
-    private static final long ANSWER_MICROS = Micros.ofMillis(100);
 
     final TxId id;
     final TransactionId publicId;
@@ -136,14 +134,6 @@ final class Call {
 
     Submission submission() {
         return Objects.requireNonNull(submission);
-    }
-
-    /** Returns when it stops sending. A call sent at the last moment would turn a plain abort into an unknown. */
-    long lastSendMicros() {
-        return deadlineMicros
-                - (runs == 1 && stage == Stage.RUNNING && !admitted
-                        ? 0
-                        : Math.min(ANSWER_MICROS, (deadlineMicros - startMicros) / 10));
     }
 
     boolean isInFlight() {

@@ -182,7 +182,7 @@ public final class Calls {
         for (Call call = sender.nextUnsentIfRoom(); call != null; call = sender.nextUnsentIfRoom()) {
             if (call.draft != null) {
                 place(call, true);
-            } else if (loop.nowMicros() < call.lastSendMicros()) {
+            } else if (!sender.isTooLate(call, loop.nowMicros())) {
                 runAgain(call);
             } else {
                 giveUp(call);
@@ -264,7 +264,7 @@ public final class Calls {
             runAgain(call);
         } else if (closed != null) {
             end(call, Ending.threw(new ShareNotOpenException(closed.name())));
-        } else if (loop.nowMicros() >= call.lastSendMicros()) {
+        } else if (sender.isTooLate(call, loop.nowMicros())) {
             giveUp(call);
         } else {
             return false;

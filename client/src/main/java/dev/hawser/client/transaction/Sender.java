@@ -16,6 +16,11 @@ final class Sender {
     private static final long MAX_RETAINED_BYTES = 256 << 20;
 
     private static final long SILENCE_MICROS = Micros.ofSeconds(2);
+    private static final long LEAST_ANSWER_MICROS = Micros.ofMillis(100);
+
+    /** What a full queue took on before it knew better is refused after this long, to make way for fresh work. */
+    private static final long STALE_MICROS = Micros.ofSeconds(2);
+
     private static final long AFTER_REFUSAL_MICROS = Micros.ofMillis(250);
 
     private final Connection connection;
@@ -86,6 +91,18 @@ final class Sender {
         return !unsent.isEmpty() && roomTaken < window.size() && canSend()
                 ? unsent.iterator().next()
                 : null;
+    }
+
+    /** Tells whether the call is better given up. One sent at the last moment would turn a plain no into an unknown. */
+    boolean isTooLate(Call call, long nowMicros) {
+        if (call.stage == Stage.RUNNING && !call.admitted) {
+            return nowMicros >= call.deadlineMicros;
+        }
+        if (call.stage == Stage.UNSENT && door.backlog.isFull() && nowMicros - call.stageSinceMicros > STALE_MICROS) {
+            return true;
+        }
+        long answerMicros = Math.max(LEAST_ANSWER_MICROS, 3 * window.recentMicros());
+        return nowMicros >= call.deadlineMicros - Math.min(answerMicros, (call.deadlineMicros - call.startMicros) / 10);
     }
 
     void transmit(Call call, long nowMicros) {

@@ -45,7 +45,7 @@ final class Setbacks {
         } else if (call.stage == Stage.SENT || (call.stage == Stage.UNSENT && !connection.isUp())) {
             return call.refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
         } else if (call.stage == Stage.UNSENT || (call.stage == Stage.RUNNING && call.runs <= 1)) {
-            return call.refused(RefusalReason.OVERLOADED, "Its deadline passed before it could be sent.");
+            return call.refused(RefusalReason.OVERLOADED, "It waited too long to be sent. Slow down, and try again.");
         }
         return call.aborted(call.obstacle);
     }

@@ -53,6 +53,11 @@ final class Window {
         return size;
     }
 
+    /** Returns how long attempts have lately taken to come back. */
+    long recentMicros() {
+        return lastMeanMicros;
+    }
+
     /** Notes that an attempt has come back, while so many were in flight. */
     void onBack(long sentMicros, long nowMicros, int inFlight) {
         countForRate(nowMicros);
