@@ -8,6 +8,7 @@ module dev.hawser.net {
     requires transitive io.netty.resolver;
     requires transitive io.netty.transport;
     requires io.netty.transport.classes.epoll;
+    requires io.netty.transport.unix.common;
     requires org.slf4j;
 
     exports dev.hawser.net;

@@ -2,6 +2,7 @@ package dev.hawser.net.channel;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -16,12 +17,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** Makes sockets: with epoll where it is available, as its timers are finer than a millisecond, and else with NIO. */
 public final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
+
+    private static final ChannelOption<Integer> TCP_RTO_MIN_US = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
 
     private Sockets() {}
 
@@ -49,6 +53,20 @@ public final class Sockets {
                     }
                 })
                 .connect(address);
+    }
+
+    /**
+     * Has a lost packet sent again after this long, where Linux would wait 200 ms. One commit's part that is held up so
+     * holds up every view. Kernels before 6.15 lack the option, and keep their own setting.
+     */
+    public static void resendAfter(Channel channel, int micros) {
+        if (channel instanceof EpollSocketChannel) {
+            try {
+                channel.config().setOption(TCP_RTO_MIN_US, micros);
+            } catch (ChannelException unsupported) {
+                // The connection works all the same.
+            }
+        }
     }
 
     private static Channel newSocket() {

@@ -193,6 +193,20 @@ final class Follower {
         }
     }
 
+    /**
+     * Sends new entries on the heels of those in flight, if the follower holds all before them. The library would wait
+     * for the answer first. The new flight stands for both: if the first is lost, the second meets a mismatch.
+     */
+    void sendAhead() {
+        boolean inStep = resends == 0 && ackedIndex > 0;
+        if (flight != null
+                && inStep
+                && flight.afterIndex() == ackedIndex
+                && flight.lastIndex() < raft.log().last().index()) {
+            raft.sendAfter(server, flight.lastIndex());
+        }
+    }
+
     private void transmit(Message message) {
         sentAtMicros = context.awakeMicros();
         context.send(server, message);

@@ -141,6 +141,8 @@ final class Leadership implements Raft.Sender {
             proposals.append(Math.min(raft.commitIndex(), syncedIndex));
         }
         drain();
+        followers.values().forEach(Follower::sendAhead);
+        drain();
         Position last = raft.log().last();
         if (last.index() > writtenIndex) {
             syncedAtMicros = writtenIndex == syncedIndex ? context.awakeMicros() : syncedAtMicros;

@@ -9,6 +9,7 @@ import dev.hawser.replication.world.Mesh;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Sends and receives messages for the owner of one loop. All that is sent to a mailbox in one turn of the loop travels
@@ -22,6 +23,7 @@ public final class Courier {
     private final ClusterClock clock;
     private final Map<Mailbox, ByteWriter> parcels = new LinkedHashMap<>();
     private boolean flushPosted;
+    private int favouredServer;
 
     public Courier(Mesh mesh, Loop loop, ClusterClock clock) {
         this.mesh = mesh;
@@ -45,6 +47,11 @@ public final class Courier {
         }
     }
 
+    /** Has this turn's parcels for the server leave before the others, which can take a millisecond to send. */
+    public void favour(int server) {
+        favouredServer = server;
+    }
+
     /** Hands each message that reaches one of this server's mailboxes to the handler, on this courier's loop. */
     public <M> void open(Mailbox.Kind kind, int number, Function<ByteReader, M> decoder, Handler<M> handler) {
         mesh.open(kind, number, loop, (fromServer, parcel) -> {
@@ -62,8 +69,18 @@ public final class Courier {
 
     private void flush() {
         flushPosted = false;
-        parcels.forEach((to, parcel) -> mesh.send(to, parcel.toArray()));
+        sendWhere(to -> to.server() == favouredServer);
+        sendWhere(to -> to.server() != favouredServer);
         parcels.clear();
+        favouredServer = 0;
+    }
+
+    private void sendWhere(Predicate<Mailbox> test) {
+        parcels.forEach((to, parcel) -> {
+            if (test.test(to)) {
+                mesh.send(to, parcel.toArray());
+            }
+        });
     }
 
     /** Takes the messages of a mailbox. */

@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.MessageDecoder;
+import dev.hawser.net.channel.Sockets;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.host.config.ServerConfig;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class NettyMesh implements Mesh {
     /** The bound on each queue: the largest message, and room for others behind it. */
     static final long MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES + (32L << 20);
+
+    /** Both ends set it, since it also bounds how long they delay acknowledgements. */
+    static final int RESEND_MICROS = 10_000;
 
     private final int self;
     private final String ownAddress;
@@ -121,6 +125,7 @@ public final class NettyMesh implements Mesh {
 
     /** Takes over an accepted channel whose preamble was a server's, and runs the task once it has proved to be one. */
     public void accept(ChannelPipeline pipeline, Runnable onAdmitted) {
+        Sockets.resendAfter(pipeline.channel(), RESEND_MICROS);
         pipeline.addLast(
                 new MessageDecoder(Framing.LENGTH_AND_TAG, Greeting.MAX_BYTES, MAX_MESSAGE_BYTES),
                 new Doorman(this, onAdmitted));

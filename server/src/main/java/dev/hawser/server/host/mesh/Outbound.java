@@ -134,6 +134,7 @@ final class Outbound {
         }
 
         private void addHandlers(ChannelPipeline pipeline) {
+            Sockets.resendAfter(pipeline.channel(), NettyMesh.RESEND_MICROS);
             ServerTls tls = mesh.tls();
             if (tls != null) {
                 pipeline.addLast(tls.newConnectingHandler(pipeline.channel()));

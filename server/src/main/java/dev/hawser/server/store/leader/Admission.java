@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from gateways to the log and their votes back, giving way to older turns and waiting out marks. */
 final class Admission {
@@ -138,21 +139,29 @@ final class Admission {
     }
 
     private void admit(Request request) {
+        boolean awaited = false;
         if (turns.concern(request.attempt)) {
             if (turnedAway(request)) {
                 return;
             }
+            awaited = turns.isAwaited(request.id.id());
             // From here on, the attempt's place in the log protects it as its turn did.
             turns.leave(request.id.id(), Integer.MAX_VALUE);
         }
         var command = new Command.Validate(request.groups, request.attempt, mayWait(request), request.othersProposal);
-        batcher.log(command, vote -> {
-            if (vote == null) {
-                waiting.add(request);
-            } else {
-                answer(request, vote);
-            }
-        });
+        if (awaited) {
+            batcher.logAtOnce(command, vote -> onApplied(request, vote));
+        } else {
+            batcher.log(command, vote -> onApplied(request, vote));
+        }
+    }
+
+    private void onApplied(Request request, @Nullable Vote vote) {
+        if (vote == null) {
+            waiting.add(request);
+        } else {
+            answer(request, vote);
+        }
     }
 
     /** Deals with an attempt on a contended share that should not enter the log now. */

@@ -10,17 +10,17 @@ import dev.hawser.server.store.state.Batch;
 import dev.hawser.server.store.state.Command;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers commands into batches, and keeps one batch in flight. Whatever arrives during one round of replication rides
+ * Gathers commands into batches, and as a rule keeps one in flight. Whatever arrives during one round of replication rides
  * in the next, so batches grow with the load and no timer is on the path of a commit.
  */
 final class Batcher {
@@ -38,6 +38,9 @@ final class Batcher {
     /** A command, or with none, only the wish to hear when a later batch has been applied. */
     private record Item(@Nullable Command command, Callback callback) {}
 
+    /** A batch that has been proposed. */
+    private record Flight(Batch batch, List<Item> items) {}
+
     /** A commit that is decided, at a time that the stamps have not reached. */
     private record Due(long time, Item item) {}
 
@@ -46,12 +49,12 @@ final class Batcher {
     private final Lag lag;
     private final PriorityQueue<Due> early = new PriorityQueue<>(Comparator.comparingLong(Due::time));
     private final Deque<Item> queued = new ArrayDeque<>();
-    private final List<Item> inFlightItems = new ArrayList<>();
-    private @Nullable Batch inFlight;
+    private final Deque<Flight> inFlight = new ArrayDeque<>();
     private long proposedClock;
     private long wantedClock;
     private boolean catchUpScheduled;
     private boolean hurried;
+    private boolean overtaking;
     private boolean proposalPosted;
     private @Nullable Timer linger;
     private boolean stopped;
@@ -76,7 +79,13 @@ final class Batcher {
         hurry();
     }
 
-    /** Logs a commit once the stamps have reached its time, so that it does not drag them forward. */
+    /** Logs a command that others queue behind, without waiting for the batch in flight. */
+    void logAtOnce(Command command, Callback callback) {
+        overtaking = true;
+        log(command, callback);
+    }
+
+    /** Logs a commit once the stamps reach its proposal: sooner would drag them forward, and later would hold views. */
     void logAt(long time, Command command, Callback callback) {
         if (lag.micros() == 0) {
             log(command, callback);
@@ -110,25 +119,24 @@ final class Batcher {
     /** Returns the attempts that are queued or in flight. */
     List<Command.Validate> admitted() {
         List<Command.Validate> attempts = new ArrayList<>();
-        for (Collection<Item> items : List.of(inFlightItems, queued)) {
-            for (Item item : items) {
-                if (item.command() instanceof Command.Validate validate) {
-                    attempts.add(validate);
-                }
+        Consumer<Item> collect = item -> {
+            if (item.command() instanceof Command.Validate validate) {
+                attempts.add(validate);
             }
-        }
+        };
+        inFlight.forEach(flight -> flight.items().forEach(collect));
+        queued.forEach(collect);
         return attempts;
     }
 
     /** Returns the batch that is about to be applied, which spares the leader decoding its own bytes. */
     Batch inFlight() {
-        return Objects.requireNonNull(inFlight, "a leader is given a batch that it did not propose");
+        return Objects.requireNonNull(inFlight.peek(), "a leader is given a batch that it did not propose")
+                .batch();
     }
 
     void onApplied(List<@Nullable Vote> votes) {
-        List<Item> items = List.copyOf(inFlightItems);
-        inFlightItems.clear();
-        inFlight = null;
+        List<Item> items = inFlight.remove().items();
         Iterator<@Nullable Vote> nextVote = votes.iterator();
         for (Item item : items) {
             item.callback().onApplied(item.command() == null ? null : nextVote.next());
@@ -171,7 +179,7 @@ final class Batcher {
 
     private void hurry() {
         hurried = true;
-        if (inFlight == null && !proposalPosted) {
+        if (inFlight.size() <= (overtaking ? 1 : 0) && !proposalPosted) {
             proposalPosted = true;
             context.loop().execute(this::propose);
         }
@@ -192,17 +200,19 @@ final class Batcher {
             queued.add(early.remove().item());
         }
         var batch = new Batch(proposedClock, context.clock().now(), new ArrayList<>());
+        List<Item> items = new ArrayList<>();
         ByteWriter out = Batch.header(batch.clock(), batch.earliestProposal());
         while (!queued.isEmpty() && out.size() < FULL_BATCH_BYTES) {
             Item item = queued.remove();
-            inFlightItems.add(item);
+            items.add(item);
             if (item.command() != null) {
                 batch.commands().add(item.command());
                 item.command().write(out);
             }
         }
         hurried = !queued.isEmpty();
-        inFlight = batch;
+        overtaking = false;
+        inFlight.add(new Flight(batch, items));
         replica.propose(out.toArray());
         catchUp();
     }

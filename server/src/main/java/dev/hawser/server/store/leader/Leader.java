@@ -244,6 +244,9 @@ public final class Leader {
 
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
+            if (turns.isAwaited(request.id())) {
+                context.courier().favour(lane.server());
+            }
             context.courier().send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
         }
     }

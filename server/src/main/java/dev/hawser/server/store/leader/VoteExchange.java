@@ -178,7 +178,7 @@ final class VoteExchange {
         if (decision instanceof Command.Commit commit) {
             context.clock().witness(commit.time());
             lag.onVotesIn(context.clock().now() - prepared.proposal());
-            batcher.logAt(commit.time(), commit, unused -> tallies.remove(attempt));
+            batcher.logAt(prepared.proposal(), commit, unused -> tallies.remove(attempt));
         } else if (decision != null) {
             batcher.log(decision, unused -> tallies.remove(attempt));
         }

@@ -116,6 +116,12 @@ public final class Turns {
         return allClaims.concerns(attempt);
     }
 
+    /** Tells whether others queue behind the id's turn. */
+    public boolean isAwaited(TxId id) {
+        Ticket ticket = tickets.get(id);
+        return ticket != null && !ticket.behind.isEmpty();
+    }
+
     /** Returns the older turn that the attempt must give way to, or null. */
     public @Nullable Obstacle holdOff(Attempt attempt, boolean leavesMarks) {
         Ticket own = tickets.get(attempt.id());
