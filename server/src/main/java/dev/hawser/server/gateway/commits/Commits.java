@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
@@ -26,6 +28,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +47,11 @@ public final class Commits {
     private static final long MAX_BYTES_IN_FLIGHT = 256 << 20;
     private static final long BETTER_REASON_MICROS = Micros.ofMillis(200);
     private static final int ENVELOPE_BYTES = 32;
+
+    /** Up to this much in all, each participant is also given the others' parts, so that this lane cannot hold them up. */
+    private static final int MAX_SPARE_BYTES = 32 << 10;
+
+    private static final int SPARE_GUESS_BYTES = 512;
     private static final Problem OVERLOADED =
             new Problem(Code.OVERLOADED, "too many commits are in flight; slow down and try again");
     private static final Problem EXPIRED =
@@ -148,11 +156,15 @@ public final class Commits {
         boolean readOnly = whole.writesNothing();
         int lastVoter = lastVoter(partsByGroup);
         List<Request> requests = new ArrayList<>(groups.size());
-        partsByGroup.forEach((group, parts) -> {
-            var own = new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts);
+        Map<Integer, Attempt> attempts = new LinkedHashMap<>();
+        partsByGroup.forEach((group, parts) -> attempts.put(
+                group, new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts)));
+        boolean spared = !readOnly && groups.size() > 1 && (long) bytes * groups.size() <= MAX_SPARE_BYTES;
+        attempts.forEach((group, own) -> {
+            List<Slice> spares = spared ? sparesBeside(own, attempts.values()) : List.of();
             Message message = readOnly
                     ? new ToGroup.Check(routes.lane(), own)
-                    : new ToGroup.Validate(routes.lane(), groups, own, group == lastVoter);
+                    : new ToGroup.Validate(routes.lane(), groups, own, group == lastVoter, spares);
             requests.add(new Request(group, load(group), Encoded.of(message, bytes + ENVELOPE_BYTES)));
         });
         return requests;
@@ -173,6 +185,18 @@ public final class Commits {
             }
         }
         return 0;
+    }
+
+    private static List<Slice> sparesBeside(Attempt own, Collection<Attempt> attempts) {
+        List<Slice> spares = new ArrayList<>(attempts.size());
+        for (Attempt attempt : attempts) {
+            var out = new ByteWriter(attempt.equals(own) ? 0 : SPARE_GUESS_BYTES);
+            if (!attempt.equals(own)) {
+                attempt.write(out);
+            }
+            spares.add(out.toSlice());
+        }
+        return spares;
     }
 
     /** A part that is prepared while another cannot be delivered holds back its group's views, so all wait together. */

@@ -14,12 +14,18 @@ public final class GroupProgress {
 
     private static final int ANSWERS_KEPT = 64;
 
+    private static final int BUSY_FEEDS = 16;
+    private static final long BUSY_GAP_MICROS = 8_000;
+
     private final int group;
     private final List<Alarm> alarms = new CopyOnWriteArrayList<>();
     private final AtomicLong wanted = new AtomicLong();
     private final AtomicInteger silentTicks = new AtomicInteger();
     final AtomicBoolean roundRequested = new AtomicBoolean();
     private volatile long closed;
+    private volatile long busyUntilMicros = Long.MIN_VALUE;
+    private long fedAtMicros;
+    private int fullFeedsInARow;
 
     /** The newest first. A view trails the newest answer, so the older ones are what it can have passed. */
     private volatile RoundAnswer[] answers = new RoundAnswer[0];
@@ -91,6 +97,18 @@ public final class GroupProgress {
         var alarm = new Alarm(this, loop, task);
         alarms.add(alarm);
         return alarm;
+    }
+
+    /** Tells whether the group has so much to do that it closes time as fast as it can without being asked. */
+    public boolean isBusy(long nowMicros) {
+        return nowMicros < busyUntilMicros;
+    }
+
+    void fed(boolean hadEntries, long nowMicros) {
+        boolean unbroken = hadEntries && nowMicros - fedAtMicros < BUSY_GAP_MICROS;
+        fullFeedsInARow = unbroken ? Math.min(fullFeedsInARow + 1, BUSY_FEEDS) : 0;
+        fedAtMicros = nowMicros;
+        busyUntilMicros = fullFeedsInARow == BUSY_FEEDS ? nowMicros + BUSY_GAP_MICROS : Long.MIN_VALUE;
     }
 
     void close(long time) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.runtime.Micros;
@@ -65,7 +66,7 @@ final class Admission {
         if (known != null) {
             known.lane = lane;
         } else if (!batcher.isFull()) {
-            var request = new Request(lane, message.groups(), message.attempt(), context.nowMicros());
+            var request = new Request(lane, message, context.nowMicros());
             unanswered.put(request.id, request);
             if (message.votesLast() && state.voteOn(request.id) == null) {
                 votingLast.put(request.id, request);
@@ -201,7 +202,7 @@ final class Admission {
     private void answer(Request request, Vote vote) {
         unanswered.remove(request.id);
         if (request.hasPartners()) {
-            exchange.onOwnVote(request.id, request.groups, vote);
+            exchange.onOwnVote(request.id, request.groups, vote, new Spares(request.lane, request.spares));
         }
         context.courier().send(request.lane, new ToLane.Voted(request.id, context.group(), vote));
         if (vote instanceof Vote.No no) {
@@ -213,14 +214,17 @@ final class Admission {
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
+        final List<Slice> spares;
+
         Mailbox lane;
         long waitingSinceMicros;
         long othersProposal;
 
-        Request(Mailbox lane, List<Integer> groups, Attempt attempt, long arrivedAtMicros) {
+        Request(Mailbox lane, ToGroup.Validate message, long arrivedAtMicros) {
             this.lane = lane;
-            this.groups = groups;
-            this.attempt = attempt;
+            this.groups = message.groups();
+            this.attempt = message.attempt();
+            this.spares = message.spares();
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
         }

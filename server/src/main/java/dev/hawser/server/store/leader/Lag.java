@@ -21,7 +21,7 @@ final class Lag {
     private static final long SLOWEST_VOTES_MICROS = Micros.ofMillis(10);
 
     /** Groups trail by their slowest votes and then a round to log the decision, which is about this many mean waits. */
-    private static final double VOTE_WAITS = Double.parseDouble(System.getProperty("lagFactor", "2.5"));
+    private static final double VOTE_WAITS = 2.5;
 
     private static final double SMOOTHING = 1.0 / 64;
 

@@ -28,7 +28,7 @@ import java.util.Set;
 
 /** One term of leading a group: it hands each message to the part whose job it is, and keeps those parts' time. */
 public final class Leader {
-    private static final long CHASE_PERIOD_MICROS = Micros.ofMillis(20);
+    private static final long CHASE_PERIOD_MICROS = Micros.ofMillis(10);
     private static final long RECHECK_MICROS = Micros.ofMillis(2);
     private static final long IDLE_TICK_MICROS = Micros.ofSeconds(1);
     private static final long HOT_HALF_LIFE_MICROS = Micros.ofSeconds(5);
@@ -96,6 +96,8 @@ public final class Leader {
         if (message instanceof ToGroup.Validate validate) {
             admission.onValidate(lane(server, validate.lane()), validate);
             recheckSoon();
+        } else if (message instanceof ToGroup.Relay relay) {
+            handle(relay.server(), relay.original());
         } else if (message instanceof ToGroup.Ballot ballot) {
             exchange.onBallot(ballot);
             admission.onBallot(ballot.attempt());

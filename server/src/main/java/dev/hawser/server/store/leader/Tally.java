@@ -17,6 +17,10 @@ final class Tally {
 
     boolean parking;
 
+    /** The other groups' parts, until they have been relayed. */
+    @Nullable
+    Spares spares;
+
     private final List<Integer> yeses = new ArrayList<>(4);
     private long highestProposal;
     private long commitTime;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * each group reaches the same decision from the same durable votes, and keeps asking until it has them.
  */
 final class VoteExchange {
+    private static final long RELAY_AFTER_MICROS = Micros.ofMillis(15);
     private static final long ASK_PERIOD_MICROS = Micros.ofMillis(100);
     private static final long PARKED_ASK_PERIOD_MICROS = Micros.ofMillis(500);
     private static final int MAX_TALLIES = 200_000;
@@ -48,14 +49,16 @@ final class VoteExchange {
         }
     }
 
-    void onOwnVote(AttemptId attempt, List<Integer> groups, Vote vote) {
+    void onOwnVote(AttemptId attempt, List<Integer> groups, Vote vote, Spares spares) {
         for (int group : groups) {
             if (group != context.group()) {
                 context.sendToGroup(group, new ToGroup.Ballot(attempt, context.group(), vote, false));
             }
         }
         if (state.undecided().get(attempt) != null) {
-            decideIfReady(attempt, tallyOf(attempt));
+            Tally tally = tallyOf(attempt);
+            tally.spares = spares;
+            decideIfReady(attempt, tally);
         } else if (vote instanceof Vote.Committed) {
             tallies.remove(attempt);
         }
@@ -115,6 +118,10 @@ final class VoteExchange {
     }
 
     private void chase(Prepared prepared, Tally tally, long now) {
+        if (tally.spares != null && now - tally.startedAtMicros >= RELAY_AFTER_MICROS) {
+            tally.spares.relay(context, prepared.groups(), tally.yeses());
+            tally.spares = null;
+        }
         if (now - tally.askedAtMicros >= (prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : ASK_PERIOD_MICROS)) {
             ask(prepared, tally);
         }
