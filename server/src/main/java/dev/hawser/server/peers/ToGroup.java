@@ -67,6 +67,17 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /**
+     * A ballot that goes by way of a third group's leader, in case the direct link is stalled. That leader passes it on
+     * unchanged, and the answer comes back the same way.
+     */
+    record Detour(int via, int to, Ballot ballot) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            ballot.write(out.writeByte(14).writeVarint(via).writeVarint(to));
+        }
+    }
+
     /** Stops new attempts of the id from passing here, and asks what became of it. The answer is {@code Fenced}. */
     record Fence(int lane, TxId id) implements ToGroup {
         @Override
@@ -172,7 +183,7 @@ public sealed interface ToGroup extends Message {
                         in.readBoolean(),
                         in.readList(ByteReader::readSlice));
             case 2 -> new Check(in.readInt(), Attempt.read(in));
-            case 3 -> new Ballot(AttemptId.read(in), in.readInt(), Vote.read(in), in.readBoolean());
+            case 3 -> readBallot(in);
             case 4 -> new Fence(in.readInt(), TxId.read(in));
             case 5 ->
                 new QueueForTurn(
@@ -190,7 +201,19 @@ public sealed interface ToGroup extends Message {
             case 11 -> new Aged(in.readVarint(), in.readVarint());
             case 12 -> new Rouse(in.readList(ByteReader::readInt));
             case 13 -> new Relay(in.readInt(), in.readInt(), in.readList(ByteReader::readInt), in.readSlice());
+            case 14 -> readDetour(in);
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
+    }
+
+    private static Ballot readBallot(ByteReader in) {
+        return new Ballot(AttemptId.read(in), in.readInt(), Vote.read(in), in.readBoolean());
+    }
+
+    private static Detour readDetour(ByteReader in) {
+        int via = in.readInt();
+        int to = in.readInt();
+        ByteReader.require(in.readByte() == 3, "a detour carries a ballot");
+        return new Detour(via, to, readBallot(in));
     }
 }

@@ -98,6 +98,9 @@ public final class Leader {
             recheckSoon();
         } else if (message instanceof ToGroup.Relay relay) {
             handle(relay.server(), relay.original());
+        } else if (message instanceof ToGroup.Detour detour) {
+            exchange.onDetour(detour);
+            admission.onBallot(detour.ballot().attempt());
         } else if (message instanceof ToGroup.Ballot ballot) {
             exchange.onBallot(ballot);
             admission.onBallot(ballot.attempt());

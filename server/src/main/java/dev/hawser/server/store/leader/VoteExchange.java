@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,10 +72,25 @@ final class VoteExchange {
     }
 
     void onBallot(ToGroup.Ballot ballot) {
+        take(ballot, answer -> context.sendToGroup(ballot.group(), answer));
+    }
+
+    void onDetour(ToGroup.Detour detour) {
+        if (detour.to() != context.group()) {
+            context.sendToGroup(detour.to(), detour);
+            return;
+        }
+        int asker = detour.ballot().group();
+        take(
+                detour.ballot(),
+                answer -> context.sendToGroup(detour.via(), new ToGroup.Detour(detour.via(), asker, answer)));
+    }
+
+    private void take(ToGroup.Ballot ballot, Consumer<ToGroup.Ballot> answer) {
         AttemptId attempt = ballot.attempt();
         Vote own = ballot.asking() ? state.voteOn(attempt) : null;
         if (own != null) {
-            context.sendToGroup(ballot.group(), new ToGroup.Ballot(attempt, context.group(), own, false));
+            answer.accept(new ToGroup.Ballot(attempt, context.group(), own, false));
         }
         boolean finished = own != null && !(own instanceof Vote.Yes);
         if (finished || (tallies.size() >= MAX_TALLIES && !tallies.containsKey(attempt))) {
@@ -121,6 +137,7 @@ final class VoteExchange {
         if (tally.spares != null && now - tally.startedAtMicros >= RELAY_AFTER_MICROS) {
             tally.spares.relay(context, prepared.groups(), tally.yeses());
             tally.spares = null;
+            ask(prepared, tally);
         }
         if (now - tally.askedAtMicros >= (prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : ASK_PERIOD_MICROS)) {
             ask(prepared, tally);
@@ -171,7 +188,21 @@ final class VoteExchange {
             // One that has voted is asked again too: it may have heard from a group that cannot be reached from here.
             if (group != context.group()) {
                 context.sendToGroup(group, ballot);
+                if (!tally.yeses().contains(group)) {
+                    sendByDetour(group, ballot);
+                }
             }
+        }
+    }
+
+    private void sendByDetour(int to, ToGroup.Ballot ballot) {
+        int groups = context.roster().groupCount();
+        if (groups > 2) {
+            int via;
+            do {
+                via = 1 + context.loop().random().nextInt(groups);
+            } while (via == to || via == context.group());
+            context.sendToGroup(via, new ToGroup.Detour(via, to, ballot));
         }
     }
 
