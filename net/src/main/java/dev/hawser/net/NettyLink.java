@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Link;
 import dev.hawser.net.channel.Failures;
 import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.Outbox;
+import dev.hawser.net.channel.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -22,6 +23,9 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private static final long CONGESTED_ABOVE_BYTES = 512 << 10;
     private static final long DRAINED_BELOW_BYTES = 128 << 10;
     private static final long MAX_QUEUED_BYTES = 512 << 20;
+
+    /** Others may queue behind this process's turn, and would all wait for a packet that was lost. */
+    private static final int RESEND_MICROS = 30_000;
 
     private final NettyLoop loop;
     private final Outbox outbox;
@@ -46,6 +50,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     /** Lets out what was queued, now that the channel is ready for messages. */
     public void startSending() {
         if (channel != null) {
+            Sockets.resendAfter(channel, RESEND_MICROS);
             outbox.sendTo(channel);
         }
     }

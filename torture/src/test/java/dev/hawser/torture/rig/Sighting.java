@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Sighting(int fromServer, Mailbox to, @Nullable Object message) {
     public boolean isPartFor(int group) {
-        return message instanceof ToGroup.Validate && to.number() == group;
+        return (message instanceof ToGroup.Validate || message instanceof ToGroup.Relay) && to.number() == group;
     }
 
     public boolean isReplicationOf(int group) {
@@ -23,6 +23,9 @@ public record Sighting(int fromServer, Mailbox to, @Nullable Object message) {
 
     /** Tells whether it is one group's vote on its way to another. */
     public boolean isBallotFor(int group) {
+        if (message instanceof ToGroup.Detour detour) {
+            return detour.to() == group;
+        }
         return message instanceof ToGroup.Ballot && to.number() == group;
     }
 
@@ -45,7 +48,8 @@ public record Sighting(int fromServer, Mailbox to, @Nullable Object message) {
     }
 
     private @Nullable Vote voteOf(int group) {
-        if (message instanceof ToGroup.Ballot ballot && ballot.group() == group) {
+        Object content = message instanceof ToGroup.Detour detour ? detour.ballot() : message;
+        if (content instanceof ToGroup.Ballot ballot && ballot.group() == group) {
             return ballot.vote();
         }
         return message instanceof ToLane.Voted voted && voted.group() == group ? voted.vote() : null;

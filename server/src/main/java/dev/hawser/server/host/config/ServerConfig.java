@@ -55,7 +55,7 @@ public record ServerConfig(
         int cores = Runtime.getRuntime().availableProcessors();
         // Replicas that share a thread wait for each other's batches. Lanes are fewer, as each sends its own packets.
         int storeThreads = Math.max(1, Math.min(8, cores / 2));
-        int gatewayThreads = Math.max(1, Math.min(4, cores / 3));
+        int gatewayThreads = Math.max(1, Math.min(4, cores / 4));
         int maxConnections = settings.number("limits.connections", 1, 1_000_000, 20_000);
         var config = new ServerConfig(
                 settings.number("id", 1, MAX_ID, 1),
