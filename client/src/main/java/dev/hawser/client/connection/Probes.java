@@ -8,6 +8,7 @@ public final class Probes {
     public static final long FORGOTTEN = Long.MIN_VALUE;
 
     private static final int REMEMBERED = 256;
+ private static final long JITTER_MICROS = 10_000;
 
     private final long[] sentMicros = new long[REMEMBERED];
     private long latest;
@@ -27,7 +28,9 @@ public final class Probes {
         long sent = sentMicros(number);
         if (sent != FORGOTTEN) {
             long sample = nowMicros - sent;
-            roundTripMicros = roundTripMicros == 0 ? sample : (3 * roundTripMicros + sample) / 4;
+            // One stall must not buy a long lease, which a whole queue would wait out at the next. A slow link is slow always.
+            long believed = Math.min(sample, 2 * roundTripMicros + JITTER_MICROS);
+            roundTripMicros = roundTripMicros == 0 || sample < roundTripMicros ? sample : (roundTripMicros + believed) / 2;
         }
     }
 

@@ -1,0 +1,43 @@
+package dev.hawser.simulation.scenarios;
+
+import java.util.List;
+import java.util.function.Predicate;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import org.junit.jupiter.api.Test;
+import dev.hawser.simulation.cluster.Wiretap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.checker.history.ListId;
+import dev.hawser.simulation.scenarios.Scenario.Sending;
+
+/** One link between two servers stalls. An undecided commit holds back every view, so it must find a way round. */
+class StalledLinkTest {
+    private final Scenario story = new Scenario(3, 3, 3);
+    private final SimulatedClient sender = story.connect();
+    private final SimulatedClient watcher = story.connect("share0", "share1");
+    private final List<ListId> lists = story.newLists(List.of("share0", "share1"));
+
+    @Test
+    void aPartThatTheGatewayCannotDeliverIsRelayedByAnotherParticipant() {
+        int group = story.stage.groupOf("share1");
+        assertSeenSoonDespiteLosing(sending -> sending.message() instanceof ToGroup.Validate && sending.to().number() == group);
+    }
+
+    @Test
+    void votesThatCannotGoDirectlyGoByWayOfAThirdLeader() {
+        assertSeenSoonDespiteLosing(sending -> sending.message() instanceof ToGroup.Ballot);
+    }
+
+    private void assertSeenSoonDespiteLosing(Predicate<Sending> lost) {
+        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> Wiretap.unpack(to, parcel).stream()
+                .noneMatch(message -> lost.test(new Sending(from, to, message))));
+
+        story.startAppending(sender, lists);
+        story.passMillis(250);
+
+        assertThat(lists).allMatch(list -> story.length(watcher, list) == 1);
+        mend.run();
+        story.recoverAndJudge(sender, watcher);
+    }
+}
