@@ -1,6 +1,7 @@
 package dev.hawser.client.connection;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import java.util.Arrays;
 
 /** Remembers when recent probes were sent, which gives views their age and turns their lease. */
 public final class Probes {
@@ -8,11 +9,11 @@ public final class Probes {
     public static final long FORGOTTEN = Long.MIN_VALUE;
 
     private static final int REMEMBERED = 256;
- private static final long JITTER_MICROS = 10_000;
 
     private final long[] sentMicros = new long[REMEMBERED];
     private long latest;
-    private long roundTripMicros;
+    private final long[] roundTripsMicros = new long[3];
+    private long answered;
 
     /** Numbers a probe that is about to be sent. Numbers keep rising from one link to the next. */
     long next(long nowMicros) {
@@ -27,10 +28,7 @@ public final class Probes {
     void onAnswered(long number, long nowMicros) {
         long sent = sentMicros(number);
         if (sent != FORGOTTEN) {
-            long sample = nowMicros - sent;
-            // One stall must not buy a long lease, which a whole queue would wait out at the next. A slow link is slow always.
-            long believed = Math.min(sample, 2 * roundTripMicros + JITTER_MICROS);
-            roundTripMicros = roundTripMicros == 0 || sample < roundTripMicros ? sample : (roundTripMicros + believed) / 2;
+            roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = nowMicros - sent;
         }
     }
 
@@ -39,8 +37,11 @@ public final class Probes {
         return number == 0 || number <= latest - REMEMBERED ? FORGOTTEN : sentMicros[(int) (number % REMEMBERED)];
     }
 
-    /** Returns the recent time to the gateway and back. */
+    /**
+     * Returns the time to the gateway and back: the least of the last few, since one stall must not buy a long lease,
+     * which a whole queue would wait out at the next.
+     */
     public long roundTripMicros() {
-        return roundTripMicros;
+        return Arrays.stream(roundTripsMicros).limit(answered).min().orElse(0);
     }
 }

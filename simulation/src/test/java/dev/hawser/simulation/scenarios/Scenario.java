@@ -126,6 +126,13 @@ final class Scenario {
                                 && (ballot.group() == group || to.number() == group)));
     }
 
+    /** Lets no leader pass on another's part, as when an attempt is too large for that. */
+    void loseRelayedParts() {
+        cluster.meshes()
+                .tap((from, to, parcel) ->
+                        Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.Relay.class::isInstance));
+    }
+
     <T> T await(CompletableFuture<T> future) {
         return cluster.await(future, Stage.RECOVERY_MICROS, "the story goes on");
     }

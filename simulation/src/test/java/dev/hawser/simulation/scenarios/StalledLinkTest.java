@@ -1,15 +1,15 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.List;
-import java.util.function.Predicate;
-import dev.hawser.simulation.cluster.SimulatedClient;
-import org.junit.jupiter.api.Test;
-import dev.hawser.simulation.cluster.Wiretap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.peers.ToGroup;
 import dev.hawser.checker.history.ListId;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.scenarios.Scenario.Sending;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 
 /** One link between two servers stalls. An undecided commit holds back every view, so it must find a way round. */
 class StalledLinkTest {
@@ -21,7 +21,8 @@ class StalledLinkTest {
     @Test
     void aPartThatTheGatewayCannotDeliverIsRelayedByAnotherParticipant() {
         int group = story.stage.groupOf("share1");
-        assertSeenSoonDespiteLosing(sending -> sending.message() instanceof ToGroup.Validate && sending.to().number() == group);
+        assertSeenSoonDespiteLosing(sending ->
+                sending.message() instanceof ToGroup.Validate && sending.to().number() == group);
     }
 
     @Test
@@ -30,8 +31,10 @@ class StalledLinkTest {
     }
 
     private void assertSeenSoonDespiteLosing(Predicate<Sending> lost) {
-        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> Wiretap.unpack(to, parcel).stream()
-                .noneMatch(message -> lost.test(new Sending(from, to, message))));
+        Runnable mend = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> Wiretap.unpack(to, parcel).stream()
+                        .noneMatch(message -> lost.test(new Sending(from, to, message))));
 
         story.startAppending(sender, lists);
         story.passMillis(250);
