@@ -28,6 +28,7 @@
     <module>checker</module>
     <module>simulation</module>
     <module>torture</module>
+    <module>audit</module>
     <module>bench</module>
     <module>web</module>
     <module>cli</module>
@@ -90,6 +91,11 @@
       <dependency>
         <groupId>dev.hawser</groupId>
         <artifactId>hawser-torture</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-audit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

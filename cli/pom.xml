@@ -31,6 +31,10 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
+      <artifactId>hawser-audit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
       <artifactId>hawser-bench</artifactId>
     </dependency>
     <dependency>

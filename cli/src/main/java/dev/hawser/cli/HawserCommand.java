@@ -7,6 +7,7 @@ import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.simulation.SimulateCommand;
+import dev.hawser.audit.AuditCommand;
 import dev.hawser.torture.TortureCommand;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             SimulateCommand.class,
             TortureCommand.class,
+            AuditCommand.class,
         })
 public final class HawserCommand {
     private HawserCommand() {}

@@ -1,0 +1,171 @@
+package dev.hawser.audit;
+
+import dev.hawser.audit.client.Endpoint;
+import dev.hawser.audit.client.HarbourMaster;
+import dev.hawser.audit.client.Probes;
+import dev.hawser.audit.client.Waits;
+import dev.hawser.audit.fault.Consoles;
+import dev.hawser.audit.fault.Diary;
+import dev.hawser.audit.fault.Network;
+import dev.hawser.audit.fault.ServerFaults;
+import dev.hawser.audit.record.Recorder;
+import dev.hawser.audit.record.Step;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.LocalCluster;
+import dev.hawser.launch.ServerProcess;
+import dev.hawser.launch.TrialSecurity;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** One run: stocks a port, lets clients work in it through faults, settles up, and leaves a record in a folder. */
+final class Audit {
+    /**
+     * @param faults the kinds of server fault to go through, again and again in random orders, until the duration is over
+     * @param stormWriters how many connections write the hot object afterwards
+     * @param patience how long the cluster may take over anything once faults have ended
+     */
+    record Settings(
+            long seed,
+            Duration duration,
+            int clients,
+            List<ServerFaults.Kind> faults,
+            boolean replacesServer,
+            int stormWriters,
+            Duration patience) {}
+
+    private final Settings settings;
+    private final Path folder;
+    private final Recorder recorder;
+    private final Diary diary;
+    private final Random dice;
+    private volatile boolean faultsAreOver;
+
+    Audit(Settings settings, Path folder, Recorder recorder, PrintWriter out) {
+        this.settings = settings;
+        this.folder = folder;
+        this.recorder = recorder;
+        this.diary = new Diary(recorder, out);
+        this.dice = new Random(settings.seed);
+    }
+
+    /** Audits a cluster whose faults somebody else makes. Only the clients' faults are made here. */
+    void runAgainst(Endpoint endpoint) throws IOException {
+        HarbourMaster master = new HarbourMaster(endpoint, recorder, settings.patience);
+        master.stock();
+        try (Consoles consoles = new Consoles(name -> endpoint, folder, diary, new Random(dice.nextLong()))) {
+            work(
+                    consoles,
+                    List.of(consoles::killOne, consoles::freezeOne),
+                    () -> Waits.sleep(settings.duration.toMillis()));
+        }
+        settle(master);
+    }
+
+    void runLocally(int servers, int replicas, boolean secured) throws IOException {
+        try (Network network = new Network();
+                LocalCluster cluster =
+                        LocalCluster.start(folder.resolve("cluster"), plan(servers, replicas, secured, network))) {
+            Optional<TrialSecurity> security = cluster.folder().security();
+            Endpoint endpoint = new Endpoint(
+                    cluster.addresses(),
+                    "port/",
+                    false,
+                    security.map(TrialSecurity::authority).orElse(null),
+                    security.map(TrialSecurity::adminTokenFile).orElse(null));
+            HarbourMaster master = new HarbourMaster(endpoint, recorder, settings.patience);
+            master.stock();
+            Probes probes = new Probes(endpoint, recorder);
+            probes.limits();
+            security.ifPresent(keys -> probes.rights(keys, folder.resolve("forger")));
+
+            List<ServerProcess> founders = List.copyOf(cluster.servers());
+            List<String> names =
+                    founders.stream().map(server -> Network.server(server.id())).toList();
+            Function<String, Endpoint> proxied = client -> endpoint.only(founders.stream()
+                    .map(server -> network.route(client, Network.server(server.id()), server.address()))
+                    .collect(Collectors.joining(",")));
+            ServerFaults faults = new ServerFaults(
+                    cluster, replicas, network, endpoint, diary, new Random(dice.nextLong()), settings.patience);
+            try (Consoles consoles = new Consoles(proxied, folder, diary, new Random(dice.nextLong()))) {
+                List<Runnable> clientFaults = List.of(
+                        () -> consoles.cutOne(network, names, true),
+                        consoles::killOne,
+                        () -> consoles.cutOne(network, names, false),
+                        consoles::freezeOne);
+                work(consoles, clientFaults, () -> inflictAll(faults));
+            }
+            settle(master);
+            faults.countSurvivors();
+        }
+    }
+
+    private static ClusterPlan plan(int servers, int replicas, boolean secured, Network network) {
+        ClusterPlan plan = ClusterPlan.servers(servers)
+                .replicas(replicas)
+                .groups(Step.SHARES - 1)
+                .setting("threads.store", "2")
+                .setting("threads.gateway", "1")
+                .jvmOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                .router((from, to, address) -> network.route(Network.server(from), Network.server(to), address));
+        return secured ? plan.secured() : plan;
+    }
+
+    private void work(Consoles consoles, List<Runnable> clientFaults, Runnable serverFaults) {
+        consoles.start(settings.clients, settings.patience);
+        diary.say("the clients are at work");
+        Thread tormentor = Waits.inBackground("client faults", () -> {
+            Waits.sleep(2000);
+            for (int n = 0; !faultsAreOver; n++) {
+                clientFaults.get(n % clientFaults.size()).run();
+                Waits.sleep(3000);
+            }
+        });
+        try {
+            serverFaults.run();
+        } finally {
+            faultsAreOver = true;
+            Waits.join(List.of(tormentor));
+        }
+        diary.say("no more faults");
+        consoles.recoverAndStop(settings.patience);
+    }
+
+    private void inflictAll(ServerFaults faults) {
+        long startNanos = System.nanoTime();
+        List<ServerFaults.Kind> left = new ArrayList<>();
+        while (System.nanoTime() - startNanos < settings.duration.toNanos()) {
+            if (left.isEmpty()) {
+                left.addAll(settings.faults);
+                Collections.shuffle(left, dice);
+            }
+            Waits.sleep(2000 + dice.nextInt(5000));
+            faults.countSurvivors();
+            if (!faults.inflict(left.remove(0))) {
+                return;
+            }
+        }
+        if (settings.replacesServer) {
+            Waits.sleep(5000);
+            faults.replaceServer();
+        }
+    }
+
+    private void settle(HarbourMaster master) throws IOException {
+        if (settings.stormWriters > 0) {
+            diary.say(settings.stormWriters + " connections write one object");
+            master.storm(settings.stormWriters);
+        }
+        diary.say("resolving, and reading the final state");
+        master.resolve(Recorder.readAll(folder));
+        master.takeInventory();
+    }
+}

@@ -1,0 +1,122 @@
+package dev.hawser.audit;
+
+import dev.hawser.audit.client.Endpoint;
+import dev.hawser.audit.fault.ServerFaults;
+import dev.hawser.audit.judge.Judge;
+import dev.hawser.audit.judge.Verdict;
+import dev.hawser.audit.record.Recorder;
+import dev.hawser.launch.Folders;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code hawser audit}. It exits with 1 if a promise was broken, and then keeps the record. */
+@Command(
+        name = "audit",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Checks each documented promise against what clients saw during faults. Independent of torture.")
+@SuppressWarnings("NullAway.Init")
+public final class AuditCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--duration", description = "How long faults go on, as in 90s or 5m.")
+    private String duration = "3m";
+
+    @Option(names = "--patience", description = "How long the cluster may take to recover.")
+    private String patience = "2m";
+
+    @Option(names = "--seed", description = "Chooses the faults and the work.")
+    private long seed = 1;
+
+    @Option(names = "--clients", description = "Client processes.")
+    private int clients = 4;
+
+    @Option(names = "--storm", description = "Connections that write one object for 20 s at the end.")
+    private int stormWriters;
+
+    @Option(names = "--replicas", description = "Replicas of each group of the local cluster: 3 or 5.")
+    private int replicas = 3;
+
+    @Option(names = "--servers", description = "Its servers, if more than the replicas.")
+    private int servers = 3;
+
+    @Option(names = "--secure", description = "Gives the local cluster TLS and tokens, and tries the rights.")
+    private boolean secure;
+
+    @Option(names = "--faults", split = ",", description = "The faults of the local cluster.")
+    private List<ServerFaults.Kind> faults = new ArrayList<>(List.of(ServerFaults.Kind.values()));
+
+    @Option(
+            names = "--connect",
+            description = "Audits this cluster instead, and leaves its faults to you. Makes shares under audit/.")
+    private @Nullable String addresses;
+
+    @Option(names = "--trust", description = "With --connect: use TLS, and trust this PEM file.")
+    private @Nullable Path trust;
+
+    @Option(names = "--token-file", description = "With --connect: a token that may write audit/*.")
+    private @Nullable Path tokenFile;
+
+    @Option(names = "--keep", description = "A new folder in which to keep the record and the logs.")
+    private @Nullable Path keep;
+
+    @Option(names = "--judge", description = "Only judges the record in this folder.")
+    private @Nullable Path recorded;
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter out = spec.commandLine().getOut();
+        Path folder = recorded != null ? recorded : record(out);
+        Verdict verdict = Judge.judge(Recorder.readAll(folder));
+        out.println(verdict);
+        if (!verdict.broken().isEmpty()) {
+            out.println("BROKEN: " + verdict.broken() + ". The record is in " + folder + ".");
+        } else if (recorded == null && keep == null) {
+            Folders.delete(folder);
+        }
+        out.flush();
+        return verdict.broken().isEmpty() ? 0 : 1;
+    }
+
+    private Path record(PrintWriter out) throws IOException {
+        if (replicas != 3 && replicas != 5) {
+            throw new IllegalArgumentException("--replicas must be 3 or 5.");
+        }
+        if (keep != null && Files.exists(keep)) {
+            throw new IllegalArgumentException(keep + " exists. Name a new folder.");
+        }
+        var settings = new Audit.Settings(seed, parse(duration), clients, faults, true, stormWriters, parse(patience));
+        Path folder = keep == null ? Folders.createTemporary() : Files.createDirectories(keep.toAbsolutePath());
+        out.println("Recording in " + folder);
+        try (Recorder recorder = new Recorder(folder, "master")) {
+            Audit audit = new Audit(settings, folder, recorder, out);
+            if (addresses == null) {
+                audit.runLocally(Math.max(servers, replicas), replicas, secure);
+            } else {
+                String prefix = "audit/" + UUID.randomUUID() + "/";
+                audit.runAgainst(new Endpoint(addresses, prefix, false, trust, tokenFile));
+            }
+        }
+        return folder;
+    }
+
+    private static Duration parse(String text) {
+        if (!text.matches("[0-9]{1,6}[sm]")) {
+            throw new IllegalArgumentException("'" + text + "' is no duration. Write it as in 90s or 5m.");
+        }
+        return Duration.parse("PT" + text);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.hawser.audit.client;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Hawser;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.audit.record.Event;
+import dev.hawser.audit.record.Event.Result;
+import dev.hawser.audit.record.Recorder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs and resolves transactions on one connection, and records them. Any thread may use it. */
+final class Clerk {
+    static final Duration USUAL_DEADLINE = Duration.ofSeconds(10);
+
+    private final Hawser hawser;
+    private final String client;
+    private final List<Block> blocks;
+    private final Recorder recorder;
+    private final AtomicLong runs = new AtomicLong();
+
+    Clerk(Hawser hawser, String client, List<Block> blocks, Recorder recorder) {
+        this.hawser = hawser;
+        this.client = client;
+        this.blocks = blocks;
+        this.recorder = recorder;
+    }
+
+    Result run(Job job, long seed) {
+        return run(job, seed, hawser.newTransactionId(), USUAL_DEADLINE);
+    }
+
+    Result run(Job job, long seed, TransactionId id, Duration deadline) {
+        TransactionOptions options =
+                TransactionOptions.labelled(job.name()).withId(id).withDeadline(deadline);
+        if (Math.floorMod(seed, 3) == 0) {
+            // The earliest report gives the next transaction the best chance to overtake this one.
+            options = options.untilDurable();
+        }
+        boolean disconnected = hawser.state() == ConnectionState.DISCONNECTED;
+        recorder.add(new Event.Began(
+                id.toString(), client, job.name(), System.nanoTime(), deadline.toNanos(), disconnected));
+        Event.Ended ended;
+        try {
+            ended = describe(hawser.tryTransact(options, tx -> body(job, seed, tx)));
+        } catch (Job.GaveUp e) {
+            ended = uncommitted(id, Result.THREW, "");
+        }
+        recorder.add(ended);
+        return ended.result();
+    }
+
+    static Result record(Recorder recorder, TransactionId id, Resolution resolution) {
+        Result result = Result.UNKNOWN;
+        long time = 0;
+        if (resolution instanceof Resolution.Committed committed) {
+            result = Result.COMMITTED;
+            time = committed.time();
+        } else if (resolution instanceof Resolution.Aborted) {
+            result = Result.ABORTED;
+        } else if (resolution instanceof Resolution.Expired) {
+            result = Result.EXPIRED;
+        }
+        recorder.add(new Event.Resolved(id.toString(), result, time));
+        return result;
+    }
+
+    private String body(Job job, long seed, Transaction tx) {
+        Random dice = new Random(seed);
+        List<Block> shuffled = new ArrayList<>(blocks);
+        Collections.shuffle(shuffled, dice);
+        String stamp = client + '.' + runs.incrementAndGet();
+        Calls calls = new Calls(tx, stamp);
+        try {
+            job.run(calls, shuffled, dice);
+            return stamp;
+        } finally {
+            recorder.add(new Event.Ran(tx.id().toString(), stamp, System.nanoTime(), tx.snapshotTime(), calls.steps()));
+        }
+    }
+
+    private Event.Ended describe(Outcome<String> outcome) {
+        if (outcome instanceof Outcome.Committed<String> committed) {
+            return new Event.Ended(
+                    outcome.id().toString(),
+                    System.nanoTime(),
+                    Result.COMMITTED,
+                    "",
+                    committed.time(),
+                    committed.inView(),
+                    hawser.snapshot().time());
+        } else if (outcome instanceof Outcome.Aborted<String> aborted) {
+            return uncommitted(outcome.id(), Result.ABORTED, aborted.reason().name());
+        } else if (outcome instanceof Outcome.Refused<String> refused) {
+            return uncommitted(outcome.id(), Result.REFUSED, refused.reason() + ": " + refused.message());
+        }
+        return uncommitted(outcome.id(), Result.UNKNOWN, "");
+    }
+
+    private static Event.Ended uncommitted(TransactionId id, Result result, String reason) {
+        return new Event.Ended(id.toString(), System.nanoTime(), result, reason, 0, false, 0);
+    }
+}

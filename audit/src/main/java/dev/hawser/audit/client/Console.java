@@ -1,0 +1,183 @@
+package dev.hawser.audit.client;
+
+import dev.hawser.Hawser;
+import dev.hawser.Snapshot;
+import dev.hawser.TransactionId;
+import dev.hawser.UnavailableException;
+import dev.hawser.audit.record.Event;
+import dev.hawser.audit.record.Event.Occasion;
+import dev.hawser.audit.record.Event.Result;
+import dev.hawser.audit.record.Recorder;
+import dev.hawser.audit.record.Step;
+import dev.hawser.launch.ChildJvm;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A client process. One connection works and watches. A second opens and closes shares, and resolves the first one's
+ * transactions while they are in flight. The process works until its input ends, and it has committed once more.
+ */
+public final class Console {
+    private static final int WORKERS = 6;
+    private static final Duration FOR_EVER = Duration.ofDays(1);
+    private static final long PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+
+    private final String name;
+    private final Endpoint endpoint;
+    private final Recorder recorder;
+    private final Random seeds;
+    private final List<Thread> threads = new ArrayList<>();
+    private final AtomicLong lastCommitBeganNanos = new AtomicLong(Long.MIN_VALUE);
+    private volatile boolean working = true;
+    private volatile @Nullable TransactionId inFlight;
+
+    private Console(String name, Endpoint endpoint, Recorder recorder, long seed) {
+        this.name = name;
+        this.endpoint = endpoint;
+        this.recorder = recorder;
+        this.seeds = new Random(seed);
+    }
+
+    /** Starts a console. It prints a line once it is at work. */
+    public static Process start(String name, Endpoint endpoint, Path folder, long seed) {
+        return ChildJvm.of(Console.class, name, folder.toString(), String.valueOf(seed))
+                .arguments(endpoint.toArguments())
+                .jvmOptions("-Xmx192m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                .errorsTo(folder.resolve(name + ".log"))
+                .start();
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+            LoggerFactory.getLogger(Console.class).error("{} failed", thread.getName(), error);
+            Runtime.getRuntime().halt(1);
+        });
+        Endpoint endpoint = Endpoint.fromArguments(List.of(arguments).subList(3, arguments.length));
+        Recorder recorder = new Recorder(Path.of(arguments[1]), arguments[0]);
+        new Console(arguments[0], endpoint, recorder, Long.parseLong(arguments[2])).run();
+        System.exit(0);
+    }
+
+    private void run() throws IOException {
+        Waits.inBackground("pauses", this::notePauses);
+        Hawser main = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
+        Hawser second = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
+        List<Block> blocks = Block.all(Waits.patiently(FOR_EVER, () -> main.open(endpoint.shareNames())));
+        Clerk clerk = new Clerk(main, name + "/w", blocks, recorder);
+        for (int n = 0; n < WORKERS; n++) {
+            boolean hasty = n % 2 == 0;
+            repeat("worker", dice -> work(main, clerk, hasty, dice));
+        }
+        Onlooker onlooker = new Onlooker(main, name + "/w", recorder);
+        repeat("onlooker", dice -> look(onlooker, blocks, dice));
+        watch(main, onlooker, blocks);
+        repeat("roamer", dice -> roam(new Onlooker(second, name + "/r", recorder), dice));
+        repeat("meddler", dice -> meddle(second, dice));
+        System.out.println("at work");
+        System.in.readAllBytes();
+        long stopNanos = System.nanoTime();
+        while (lastCommitBeganNanos.get() < stopNanos) {
+            Waits.sleep(100);
+        }
+        working = false;
+        Waits.join(threads);
+    }
+
+    private void repeat(String role, Consumer<Random> round) {
+        Random dice = new Random(seeds.nextLong());
+        threads.add(Waits.inBackground(role, () -> {
+            while (working) {
+                round.accept(dice);
+            }
+        }));
+    }
+
+    /** A hasty worker's deadlines are short enough to leave outcomes unknown, and keep it busy during a fault. */
+    private void work(Hawser hawser, Clerk clerk, boolean hasty, Random dice) {
+        TransactionId id = hawser.newTransactionId();
+        Duration deadline = Clerk.USUAL_DEADLINE;
+        if (hasty) {
+            inFlight = id;
+            deadline = Duration.ofMillis(dice.nextInt(8) == 0 ? 1 + dice.nextInt(20) : 100 + dice.nextInt(900));
+        }
+        long beganNanos = System.nanoTime();
+        Result result = clerk.run(Job.draw(dice), dice.nextLong(), id, deadline);
+        if (result == Result.COMMITTED) {
+            lastCommitBeganNanos.accumulateAndGet(beganNanos, Math::max);
+        }
+        if (result == Result.UNKNOWN && dice.nextBoolean()) {
+            hawser.resolveAsync(id).thenAccept(resolution -> Clerk.record(recorder, id, resolution));
+        }
+        Waits.sleep(dice.nextInt(40));
+    }
+
+    private void look(Onlooker onlooker, List<Block> blocks, Random dice) {
+        Snapshot held = onlooker.lookAtLatest(blocks);
+        for (int n = dice.nextInt(100); n > 0 && working; n--) {
+            Waits.sleep(dice.nextInt(200));
+            onlooker.lookAtLatest(blocks);
+        }
+        onlooker.lookAgain(held, blocks);
+    }
+
+    private void watch(Hawser hawser, Onlooker onlooker, List<Block> blocks) {
+        Random dice = new Random(seeds.nextLong());
+        hawser.watch(Executors.newSingleThreadExecutor(), (snapshot, changes) -> {
+            try {
+                onlooker.onChanges(snapshot, changes, blocks);
+            } catch (RuntimeException e) {
+                // The library would only log it.
+                Thread.getDefaultUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+            }
+            Waits.sleep(dice.nextInt(300) == 0 ? dice.nextInt(15_000) : dice.nextInt(100));
+        });
+    }
+
+    private void roam(Onlooker onlooker, Random dice) {
+        List<Integer> numbers =
+                new ArrayList<>(IntStream.range(0, Step.SHARES).boxed().toList());
+        Collections.shuffle(numbers, dice);
+        List<Block> open = new ArrayList<>();
+        try {
+            for (int number : numbers.subList(0, 1 + dice.nextInt(3))) {
+                open.addAll(onlooker.open(endpoint, List.of(number), Occasion.OPENED));
+                Waits.sleep(dice.nextInt(200));
+                onlooker.lookAtLatest(open);
+            }
+        } catch (UnavailableException e) {
+            Waits.sleep(100);
+        }
+        open.forEach(block -> block.share().close());
+    }
+
+    private void meddle(Hawser hawser, Random dice) {
+        Waits.sleep(dice.nextInt(400));
+        TransactionId id = inFlight;
+        if (id != null) {
+            Clerk.record(recorder, id, hawser.resolve(id));
+        }
+    }
+
+    private void notePauses() {
+        long lastNanos = System.nanoTime();
+        while (true) {
+            Waits.sleep(20);
+            long nowNanos = System.nanoTime();
+            if (nowNanos - lastNanos > PAUSE_NANOS) {
+                recorder.add(new Event.Paused(name, lastNanos, nowNanos));
+            }
+            lastNanos = nowNanos;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.hawser.audit.client;
+
+import dev.hawser.Hawser;
+import dev.hawser.HawserBuilder;
+import dev.hawser.audit.record.Step;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the port is, and how to get in.
+ *
+ * @param prefix starts the names of this run's shares
+ * @param proxied whether the addresses are proxies, which a client must not go around
+ */
+public record Endpoint(
+        String addresses,
+        String prefix,
+        boolean proxied,
+        @Nullable Path trust,
+        @Nullable Path tokenFile) {
+    public Endpoint direct(String others) {
+        return new Endpoint(others, prefix, false, trust, tokenFile);
+    }
+
+    public Endpoint only(String others) {
+        return new Endpoint(others, prefix, true, trust, tokenFile);
+    }
+
+    public HawserBuilder builder() {
+        HawserBuilder builder = Hawser.builder(addresses);
+        if (proxied) {
+            builder.onlyGivenAddresses();
+        }
+        if (trust != null) {
+            builder.trust(trust);
+        }
+        Path file = tokenFile;
+        return file == null ? builder : builder.token(() -> readToken(file));
+    }
+
+    public String shareName(int share) {
+        return prefix + share;
+    }
+
+    public List<String> shareNames() {
+        return IntStream.range(0, Step.SHARES).mapToObj(this::shareName).toList();
+    }
+
+    List<String> toArguments() {
+        return List.of(
+                addresses,
+                prefix,
+                String.valueOf(proxied),
+                Objects.toString(trust, ""),
+                Objects.toString(tokenFile, ""));
+    }
+
+    static Endpoint fromArguments(List<String> arguments) {
+        return new Endpoint(
+                arguments.get(0),
+                arguments.get(1),
+                Boolean.parseBoolean(arguments.get(2)),
+                arguments.get(3).isEmpty() ? null : Path.of(arguments.get(3)),
+                arguments.get(4).isEmpty() ? null : Path.of(arguments.get(4)));
+    }
+
+    private static String readToken(Path file) {
+        try {
+            return Files.readString(file).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

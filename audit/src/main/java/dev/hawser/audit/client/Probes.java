@@ -1,0 +1,187 @@
+package dev.hawser.audit.client;
+
+import dev.hawser.AccessDeniedException;
+import dev.hawser.Hawser;
+import dev.hawser.HawserException;
+import dev.hawser.Outcome;
+import dev.hawser.Share;
+import dev.hawser.SharedCounter;
+import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
+import dev.hawser.audit.record.Event;
+import dev.hawser.audit.record.Event.Topic;
+import dev.hawser.audit.record.Recorder;
+import dev.hawser.launch.TrialSecurity;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Single requests at the edge of a documented limit or right, made while the cluster is healthy. */
+public final class Probes {
+    private static final int KB = 1024;
+    private static final String COMMITTED = "committed";
+    private static final String REJECTED = "rejected";
+    private static final String DENIED = "denied";
+
+    private final Endpoint endpoint;
+    private final Recorder recorder;
+    private final String scratch;
+
+    public Probes(Endpoint endpoint, Recorder recorder) {
+        this.endpoint = endpoint;
+        this.recorder = recorder;
+        this.scratch = endpoint.prefix() + "scratch";
+    }
+
+    public void limits() {
+        try (Hawser hawser = endpoint.builder().deadline(Duration.ofSeconds(60)).connect()) {
+            Share share = hawser.create(scratch);
+            SharedMap<String, byte[]> map = share.map("files", byte[].class);
+            limit(
+                    "a key of 1,000 bytes",
+                    COMMITTED,
+                    () -> commit(hawser, tx -> map.put(tx, "k".repeat(1000), new byte[1])));
+            limit(
+                    "a key of 1,025 bytes",
+                    REJECTED,
+                    () -> commit(hawser, tx -> map.put(tx, "k".repeat(KB + 1), new byte[1])));
+            limit(
+                    "an object of 1,000 KB",
+                    COMMITTED,
+                    () -> commit(hawser, tx -> map.put(tx, "fits", new byte[1000 * KB])));
+            limit(
+                    "an object over 1 MB",
+                    REJECTED,
+                    () -> commit(hawser, tx -> map.put(tx, "big", new byte[KB * KB + 1])));
+            limit(
+                    "a commit over 32 MB",
+                    REJECTED,
+                    () -> commit(hawser, tx -> {
+                        for (int n = 0; n < 34; n++) {
+                            map.put(tx, "part" + n, new byte[1000 * KB]);
+                        }
+                    }));
+            limit(
+                    "what was rejected left nothing",
+                    "2",
+                    () -> hawser.tryTransact(TransactionOptions.DEFAULT, map::size)
+                                    instanceof Outcome.Committed<Integer> c
+                            ? c.value().toString()
+                            : "failed");
+            for (String name : List.of("x".repeat(201), "a*b", "a\nb", "a ")) {
+                limit(
+                        "a bad share name",
+                        REJECTED,
+                        () -> hawser.create(endpoint.prefix() + name).name());
+            }
+            limit(
+                    "a share that nobody made",
+                    REJECTED,
+                    () -> hawser.open(scratch + "-none").name());
+            limit(
+                    "a collection name of 101 characters",
+                    REJECTED,
+                    () -> share.counter("c".repeat(101)).name());
+            limit(
+                    "a label of 65 characters",
+                    REJECTED,
+                    () -> TransactionOptions.labelled("l".repeat(65)).label());
+        }
+    }
+
+    public void rights(TrialSecurity security, Path otherFolder) {
+        Duration hour = Duration.ofHours(1);
+        String readOnly = endpoint.shareName(0);
+        String crane = security.token("crane", hour, "read:" + readOnly, "write:" + scratch);
+        String forged = TrialSecurity.create(otherFolder, List.of()).token("crane", hour, TrialSecurity.ADMIN);
+        String expired = security.token("crane", hour.negated(), TrialSecurity.ADMIN);
+        Map.of("no token", "", "another signer's token", forged, "an expired token", expired)
+                .forEach((request, token) -> right(request, DENIED, () -> {
+                    connect(token).close();
+                    return "connected";
+                }));
+        try (Hawser hawser = connect(crane);
+                Hawser other = connect(security.token("other", hour, "write:*"))) {
+            SharedCounter own = hawser.create(scratch).counter("own");
+            SharedCounter foreign = hawser.open(readOnly).counter("foreign");
+            right("a granted write", COMMITTED, () -> commit(hawser, tx -> own.add(tx, foreign.get(tx) + 1)));
+            right(
+                    "a write with the right to read",
+                    DENIED,
+                    () -> commit(hawser, tx -> {
+                        own.add(tx, 1);
+                        foreign.add(tx, 1);
+                    }));
+            right(
+                    "the granted half of a denied commit",
+                    "1",
+                    () -> hawser.tryTransact(TransactionOptions.DEFAULT, own::get) instanceof Outcome.Committed<Long> c
+                            ? c.value().toString()
+                            : "failed");
+            right(
+                    "opening without a right",
+                    DENIED,
+                    () -> hawser.open(endpoint.shareName(1)).name());
+            right(
+                    "creating without a right",
+                    DENIED,
+                    () -> hawser.create(scratch + "2").name());
+            right(
+                    "listing",
+                    List.of(readOnly, scratch).toString(),
+                    () -> hawser.list("").toString());
+            right("an operator's command", DENIED, () -> hawser.admin("status", "{}"));
+            right(
+                    "resolving another's id",
+                    DENIED,
+                    () -> hawser.resolve(other.newTransactionId()).toString());
+        }
+    }
+
+    private Hawser connect(String token) {
+        return endpoint.builder()
+                .connectTimeout(Duration.ofSeconds(60))
+                .token(() -> token)
+                .connect();
+    }
+
+    private static String commit(Hawser hawser, Consumer<Transaction> body) {
+        Outcome<String> outcome = hawser.tryTransact(TransactionOptions.DEFAULT, tx -> {
+            body.accept(tx);
+            return COMMITTED;
+        });
+        if (outcome instanceof Outcome.Refused<String> refused) {
+            return switch (refused.reason()) {
+                case DENIED -> DENIED;
+                case TOO_LARGE, INVALID -> REJECTED;
+                default -> refused.toString();
+            };
+        }
+        return outcome instanceof Outcome.Committed ? COMMITTED : outcome.toString();
+    }
+
+    private void limit(String request, String expected, Supplier<String> call) {
+        recorder.add(new Event.Probed(Topic.LIMITS, request, expected, answer(call)));
+    }
+
+    private void right(String request, String expected, Supplier<String> call) {
+        recorder.add(new Event.Probed(Topic.RIGHTS, request, expected, answer(call)));
+    }
+
+    private static String answer(Supplier<String> call) {
+        try {
+            return call.get();
+        } catch (AccessDeniedException e) {
+            return DENIED;
+        } catch (UnavailableException e) {
+            return e.toString();
+        } catch (HawserException | IllegalArgumentException e) {
+            return REJECTED;
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package dev.hawser.audit.judge;
+
+import dev.hawser.audit.record.Event;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A record, sorted into transactions, views and the rest. */
+final class History {
+    final Map<String, Work> works = new LinkedHashMap<>();
+    final List<Event.Viewed> views;
+    final List<Event.Delivered> deliveries;
+    final List<Event.Span> spans;
+    final List<Event.Paused> pauses;
+    final List<Event.Probed> probes;
+
+    /** The committed transactions in the order that they claim. One that only read comes after the writers of its time. */
+    final List<Work> commits;
+
+    History(List<Event> events) {
+        only(events, Event.Began.class).forEach(began -> works.put(began.id(), new Work(began)));
+        only(events, Event.Ran.class).forEach(ran -> work(ran.id()).runs.add(ran));
+        only(events, Event.Ended.class).forEach(ended -> work(ended.id()).ended = ended);
+        for (Event.Resolved resolved : only(events, Event.Resolved.class)) {
+            // An id can be resolved before its transaction begins, and the process be killed in between.
+            if (works.containsKey(resolved.id())) {
+                work(resolved.id()).resolutions.add(resolved);
+            }
+        }
+        deliveries = only(events, Event.Delivered.class);
+        views = Stream.concat(
+                        only(events, Event.Viewed.class).stream(),
+                        deliveries.stream().map(Event.Delivered::view))
+                .toList();
+        spans = only(events, Event.Span.class);
+        pauses = only(events, Event.Paused.class);
+        probes = only(events, Event.Probed.class);
+        commits = works.values().stream()
+                .filter(Work::committed)
+                .sorted(Comparator.comparingLong(Work::time).thenComparing(work -> !work.writes()))
+                .toList();
+    }
+
+    Work work(String id) {
+        return Objects.requireNonNull(works.get(id), id);
+    }
+
+    List<Event.Span> spans(Event.Condition condition) {
+        return spans.stream().filter(span -> span.condition() == condition).toList();
+    }
+
+    private static <T> List<T> only(List<Event> events, Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.hawser.audit.judge;
+
+/** What is promised, how the audit attacks it, and what counts as one exercise. */
+public enum Promise {
+    NEVER_LOST(
+            "1. A confirmed commit is never lost",
+            "every fault; the final state is read through each gateway",
+            "commits"),
+    MAJORITY("1. No commit without a majority", "a majority killed, frozen or cut apart", "tries"),
+    SERIALIZABLE(
+            "2. Commits are serializable",
+            "moves over 1 to 5 shares, ranges, write skew; replayed on a model",
+            "commits"),
+    STRICT("2. Their order respects real time", "conflicts and the clients' clock must form no cycle", "commits"),
+    READ_ONLY("2. A read-only commit gets the latest", "the same, for enquiries over 1 to 3 shares", "commits"),
+    NO_TRACE(
+            "2. Aborted and refused work leaves no trace",
+            "conflicts, guards, fences, throws; every stamp read is traced",
+            "failures"),
+    SNAPSHOT(
+            "3. Every run of a body reads one snapshot",
+            "each run, also those that lost, is held against the model",
+            "runs"),
+    WHOLE_COMMITS(
+            "3. A snapshot has exactly the commits up to its time",
+            "whole shares read, also from snapshots held for long",
+            "snapshots"),
+    ONE_SLOT(
+            "3. No container is in two slots, or in none",
+            "containers counted in every snapshot, without the model",
+            "snapshots"),
+    FORWARDS("3. A view never goes backwards", "failovers, frozen clients, shares closed and reopened", "looks"),
+    OWN_COMMIT("3. A commit in view is in the next snapshot", "a snapshot taken straight after each", "commits"),
+    RESOLVES(
+            "4. An unknown outcome resolves",
+            "short deadlines, lost answers, killed clients; asked by another process",
+            "unknowns"),
+    ONE_OUTCOME(
+            "4. An id has one outcome and one time", "resolves race with commits, and are repeated later", "answers"),
+    ONCE("4. No commit is applied twice", "blind adds, sent again after reconnects, must sum up", "tallies read"),
+    CUT_OFF_READS(
+            "5. A cut-off process reads on, and its age grows", "a client cut off from all gateways", "snapshots"),
+    CUT_OFF_REFUSED("5. Its commits are refused", "the same", "tries"),
+    AGE("5. An age never understates", "each age is held against all clients' confirmations", "snapshots"),
+    OPEN_IS_FRESH("A share opens with all that was confirmed", "shares opened during faults", "opens"),
+    NO_STARVING(
+            "6. No writer of a hot object starves", "many connections write one object; each must commit", "writers"),
+    CATCHES_UP(
+            "8. An old or empty disk does not vote",
+            "it is offered a majority with laggards, while the rest are away",
+            "tries"),
+    GUARDS("Guards and bounds hold", "blind updates and adds across shares, near the bounds", "commits"),
+    COLLECTIONS(
+            "Queues and lists keep the order of commits", "blind appends, inserts and moves; rival consumers", "reads"),
+    WATCHED_COMMITS("A watcher gets every commit, once, in order", "slow watchers, failovers", "commits told"),
+    WATCHED_KEYS("Its changes cover all that differs", "the same, and catch-ups", "calls"),
+    DEADLINE(
+            "A transaction ends by its deadline",
+            "every fault; 2 s and the process's own pauses are allowed",
+            "transactions"),
+    FAILOVER(
+            "Losing a minority fails no transaction",
+            "kills, freezes, cuts, a server replaced; default deadline",
+            "transactions"),
+    PLANNED_CHANGE(
+            "A rolling restart fails no transaction",
+            "as the documents prescribe it; default deadline",
+            "transactions"),
+    RECOVERS("Clients resume by themselves", "after the last fault each must commit again", "processes"),
+    OPERATIONS("The cluster mends as documented", "after each fault all servers must get ready", "waits"),
+    SURVIVAL("No process ends by itself", "every fault, with small heaps", "looks"),
+    LIMITS("Limits are enforced", "requests on either side of them", "requests"),
+    RIGHTS("Tokens and rights are enforced", "missing, forged, expired and narrow tokens", "requests");
+
+    final String text;
+    final String attack;
+    final String unit;
+
+    Promise(String text, String attack, String unit) {
+        this.text = text;
+        this.attack = attack;
+        this.unit = unit;
+    }
+}

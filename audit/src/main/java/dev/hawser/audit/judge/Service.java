@@ -1,0 +1,156 @@
+package dev.hawser.audit.judge;
+
+import dev.hawser.audit.record.Event;
+import dev.hawser.audit.record.Event.Condition;
+import dev.hawser.audit.record.Event.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Checks what must and what must not get done under each condition, and how soon. */
+final class Service {
+    private static final long DEADLINE_SLACK_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long DEFAULT_DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long RECONNECT_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long LONG_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final History history;
+    private final Verdict verdict;
+
+    private Service(History history, Verdict verdict) {
+        this.history = history;
+        this.verdict = verdict;
+    }
+
+    static void judge(History history, Verdict verdict) {
+        Service service = new Service(history, verdict);
+        history.works.values().forEach(service::checkDeadline);
+        history.spans.forEach(service::checkSpan);
+        service.noteFigures();
+        for (Event.Probed probe : history.probes) {
+            verdict.check(Promise.valueOf(probe.topic().name()), probe.got().equals(probe.expected()), probe::toString);
+        }
+    }
+
+    private void checkDeadline(Work work) {
+        if (work.ended != null) {
+            long overNanos = work.endNanos() - work.began.nanos() - work.began.deadlineNanos();
+            verdict.check(
+                    Promise.DEADLINE,
+                    overNanos < DEADLINE_SLACK_NANOS || overNanos - pausedNanos(work) < DEADLINE_SLACK_NANOS,
+                    work::toString);
+        }
+    }
+
+    private void checkSpan(Event.Span span) {
+        switch (span.condition()) {
+            case NO_MAJORITY -> checkNoCommits(Promise.MAJORITY, span);
+            case FORGETFUL_MAJORITY -> checkNoCommits(Promise.CATCHES_UP, span);
+            case ONE_SERVER_LOST -> checkNoFailures(Promise.FAILOVER, span);
+            case PLANNED_CHANGE -> checkNoFailures(Promise.PLANNED_CHANGE, span);
+            case CLIENT_CUT_OFF -> checkCutOff(span);
+            case RECOVERY -> verdict.check(Promise.RECOVERS, commitsOfTarget(span) > 0, span::toString);
+            case STORM -> verdict.check(Promise.NO_STARVING, commitsOfTarget(span) > 0, span::toString);
+            case FAULT, CLIENT_DEAF -> {}
+        }
+    }
+
+    private void checkNoCommits(Promise promise, Event.Span span) {
+        within(span).forEach(work -> verdict.check(promise, work.told() != Result.COMMITTED, () -> span + " " + work));
+    }
+
+    private void checkNoFailures(Promise promise, Event.Span span) {
+        for (Work work : history.works.values()) {
+            if (work.overlaps(span.fromNanos(), span.toNanos())
+                    && work.began.deadlineNanos() >= DEFAULT_DEADLINE_NANOS
+                    && !isExcused(work)) {
+                boolean ranOutOfTime =
+                        work.ended != null && List.of("CONFLICT", "IN_DOUBT").contains(work.ended.reason());
+                boolean failed = ranOutOfTime || work.told() == Result.REFUSED || work.told() == Result.UNKNOWN;
+                verdict.check(promise, !failed, () -> span + " " + work);
+            }
+        }
+    }
+
+    /** Tells whether some other fault may be why a transaction failed. */
+    private boolean isExcused(Work work) {
+        for (Event.Span span : history.spans) {
+            boolean ownFault = span.target().equals(work.process())
+                    && (span.condition() == Condition.CLIENT_CUT_OFF || span.condition() == Condition.CLIENT_DEAF);
+            if ((ownFault || span.condition() == Condition.FAULT)
+                    && work.overlaps(span.fromNanos(), span.toNanos() + RECONNECT_NANOS)) {
+                return true;
+            }
+        }
+        return work.ended == null || pausedNanos(work) > LONG_PAUSE_NANOS;
+    }
+
+    private void checkCutOff(Event.Span span) {
+        within(span).filter(work -> work.process().equals(span.target())).forEach(work -> {
+            // Until the library has noticed the cut, it may send into the void, and must then say that it does not
+            // know.
+            boolean right =
+                    work.told() != Result.COMMITTED && !(work.began.disconnected() && work.told() == Result.UNKNOWN);
+            verdict.check(Promise.CUT_OFF_REFUSED, right, () -> span + " " + work);
+        });
+        for (Event.Viewed view : history.views) {
+            if (Work.processOf(view.client()).equals(span.target())
+                    && view.fromNanos() > span.fromNanos()
+                    && view.toNanos() < span.toNanos()) {
+                verdict.check(Promise.CUT_OFF_READS, view.freshNanos() < span.fromNanos(), () -> span + " " + view);
+            }
+        }
+    }
+
+    private void noteFigures() {
+        List<String> gaps = new ArrayList<>();
+        for (Event.Span span : history.spans) {
+            if (span.condition() == Condition.ONE_SERVER_LOST || span.condition() == Condition.PLANNED_CHANGE) {
+                gaps.add(String.format("%s %.1f s", span.target().replaceAll(" .*", ""), longestGapNanos(span) / 1e9));
+            }
+        }
+        verdict.note("Longest time without any commit: " + gaps);
+        var storm = history.spans(Condition.STORM).stream()
+                .mapToLong(this::commitsOfTarget)
+                .summaryStatistics();
+        if (storm.getCount() > 0) {
+            verdict.note("Commits of the hot object's writers: " + storm.getSum() + ", each from " + storm.getMin()
+                    + " to " + storm.getMax());
+        }
+    }
+
+    private long longestGapNanos(Event.Span span) {
+        long[] moments = LongStream.concat(
+                        history.commits.stream().filter(Work::writes).mapToLong(Work::confirmedNanos),
+                        LongStream.of(span.fromNanos(), span.toNanos()))
+                .filter(nanos -> nanos >= span.fromNanos() && nanos <= span.toNanos())
+                .sorted()
+                .toArray();
+        return IntStream.range(1, moments.length)
+                .mapToLong(i -> moments[i] - moments[i - 1])
+                .max()
+                .orElse(0);
+    }
+
+    private long commitsOfTarget(Event.Span span) {
+        return within(span)
+                .filter(work ->
+                        work.told() == Result.COMMITTED && work.process().equals(span.target()))
+                .count();
+    }
+
+    private Stream<Work> within(Event.Span span) {
+        return history.works.values().stream().filter(work -> work.isWithin(span));
+    }
+
+    private long pausedNanos(Work work) {
+        return history.pauses.stream()
+                .filter(pause -> work.overlaps(pause.fromNanos(), pause.toNanos())
+                        && pause.process().equals(work.process()))
+                .mapToLong(pause -> pause.toNanos() - pause.fromNanos())
+                .sum();
+    }
+}

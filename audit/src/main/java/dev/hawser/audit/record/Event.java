@@ -1,0 +1,95 @@
+package dev.hawser.audit.record;
+
+import java.util.List;
+import java.util.Set;
+
+/** A line of the record. All {@code nanos} are readings of one machine's monotonic clock. */
+public sealed interface Event {
+    /** A transaction is about to start. {@code client} names its connection, as {@code process/role}. */
+    record Began(String id, String client, String job, long nanos, long deadlineNanos, boolean disconnected)
+            implements Event {}
+
+    /** A run of a body has ended. It is recorded before the library can send it. */
+    record Ran(String id, String stamp, long nanos, long snapshotTime, List<Step> steps) implements Event {}
+
+    /** A caller has its outcome. {@code viewTime} is of a snapshot taken straight afterwards. */
+    record Ended(String id, long nanos, Result result, String reason, long time, boolean inView, long viewTime)
+            implements Event {}
+
+    record Resolved(String id, Result result, long time) implements Event {}
+
+    /**
+     * A snapshot was read between two moments.
+     *
+     * @param freshNanos it claims to hold all that was confirmed before this
+     * @param doubted the shares in which some object was in doubt
+     */
+    record Viewed(
+            String client,
+            Occasion occasion,
+            long fromNanos,
+            long toNanos,
+            long freshNanos,
+            long time,
+            Set<Integer> shares,
+            Set<Integer> doubted,
+            List<Step> steps)
+            implements Event {}
+
+    /** A watcher of all shares was called. {@code changed} has slots as {@code share/key}. */
+    record Delivered(Viewed view, boolean catchUp, List<Told> commits, Set<String> changed) implements Event {}
+
+    /** A process got no time on a processor, whether it was frozen or the machine was busy. */
+    record Paused(String process, long fromNanos, long toNanos) implements Event {}
+
+    /** A condition held throughout a span. {@code target} is a client process, or describes servers. */
+    record Span(Condition condition, String target, long fromNanos, long toNanos) implements Event {}
+
+    /** A single request with one right answer, about limits, rights or operations. */
+    record Probed(Topic topic, String request, String expected, String got) implements Event {}
+
+    record Told(String id, long time) {}
+
+    enum Result {
+        COMMITTED,
+        ABORTED,
+        REFUSED,
+        UNKNOWN,
+        EXPIRED,
+        THREW
+    }
+
+    enum Occasion {
+        LATEST,
+        /** A snapshot that was taken long ago. */
+        HELD,
+        OPENED,
+        WATCHED,
+        /** Opened after all clients had ended. */
+        FINAL
+    }
+
+    enum Condition {
+        /** A fault about which nothing but safety is promised. */
+        FAULT,
+        ONE_SERVER_LOST,
+        NO_MAJORITY,
+        /** The only majority is of replicas that lag, and one that has lost its data. */
+        FORGETFUL_MAJORITY,
+        CLIENT_CUT_OFF,
+        /** Its requests arrive, and the answers do not. */
+        CLIENT_DEAF,
+        PLANNED_CHANGE,
+        /** All faults are over, and the target must commit again. */
+        RECOVERY,
+        /** The target writes the hot object, among many others. */
+        STORM
+    }
+
+    enum Topic {
+        LIMITS,
+        RIGHTS,
+        OPERATIONS,
+        SURVIVAL
+    }
+}

@@ -1,0 +1,143 @@
+package dev.hawser.audit.judge;
+
+import static dev.hawser.audit.judge.Story.nanos;
+import static dev.hawser.audit.judge.Story.step;
+import static dev.hawser.audit.judge.Story.view;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.audit.record.Event;
+import dev.hawser.audit.record.Event.Condition;
+import dev.hawser.audit.record.Event.Occasion;
+import dev.hawser.audit.record.Event.Result;
+import dev.hawser.audit.record.Step;
+import dev.hawser.audit.record.Step.Verb;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** For each promise, a story that keeps it, and the same story with one fact changed. */
+class DoctoredRecordTest {
+    private static final Step READ_C0 = step(Verb.GET, "s0", "C0@stock");
+    private static final Step READ_NONE = step(Verb.GET, "s0", "");
+    private static final Step TAKE_C0 = step(Verb.DELETE, "s0", "");
+    private static final Step NOTE = step(Verb.PUT, "note", "seen@b");
+
+    @ParameterizedTest
+    @EnumSource
+    void theHonestStoryExercisesThePromiseAndBreaksNone(Promise promise) {
+        Verdict verdict = story(promise, false).judge();
+
+        assertThat(verdict.broken()).as(verdict.toString()).isEmpty();
+        assertThat(verdict.exercised(promise)).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theDoctoredStoryBreaksIt(Promise promise) {
+        assertThat(story(promise, true).judge().broken()).contains(promise);
+    }
+
+    @Test
+    void aRecordWithoutAFinalStateProvesNothing() {
+        assertThat(Judge.judge(List.of()).broken()).containsExactly(Promise.NEVER_LOST);
+    }
+
+    @Test
+    void aReadMayIgnoreAWriteThatChangedNothing() {
+        Story story = new Story()
+                .commit("a", 3, 10, 20, step(Verb.MOVE_AFTER, "j1", "j0"))
+                .commit("b", 4, 10, 10, step(Verb.ORDER, "", ""));
+
+        assertThat(story.judge().broken()).isEmpty();
+    }
+
+    @Test
+    void aWatcherMayNotBeToldTwice() {
+        Event.Told told = new Event.Told("a", 20);
+
+        assertThat(taken().watch(List.of(told, told), Set.of("0/s0")).judge().broken())
+                .containsExactly(Promise.WATCHED_COMMITS);
+    }
+
+    @Test
+    void aProcessThatKnowsItIsCutOffMayNotSayUnknown() {
+        Story story = new Story()
+                .span(Condition.CLIENT_CUT_OFF, 2, 5)
+                .add(new Event.Began("a", Story.CLIENT, "job", nanos(3), nanos(1), true))
+                .end("a", 4, Result.UNKNOWN);
+
+        assertThat(story.judge().broken()).contains(Promise.CUT_OFF_REFUSED);
+    }
+
+    /** Takes C0 out of its slot from second 3 to 3.5, at time 20. */
+    private static Story taken() {
+        return new Story().commit("a", 3, 10, 20, READ_C0, TAKE_C0);
+    }
+
+    private static Story tried(Result result) {
+        return new Story().begin("a", 3, 10, TAKE_C0).end("a", 4, result);
+    }
+
+    private static Story probed(Event.Topic topic, boolean doctored) {
+        return new Story().add(new Event.Probed(topic, "request", "right", doctored ? "wrong" : "right"));
+    }
+
+    private static Story story(Promise promise, boolean doctored) {
+        Story story = new Story();
+        return switch (promise) {
+            case NEVER_LOST -> taken().add(view(Occasion.FINAL, 9, 9, 30, doctored ? READ_C0 : READ_NONE));
+            case MAJORITY -> (doctored ? taken() : tried(Result.REFUSED)).span(Condition.NO_MAJORITY, 2, 5);
+            case CATCHES_UP -> (doctored ? taken() : tried(Result.REFUSED)).span(Condition.FORGETFUL_MAJORITY, 2, 5);
+            case CUT_OFF_REFUSED -> (doctored ? taken() : tried(Result.REFUSED)).span(Condition.CLIENT_CUT_OFF, 2, 5);
+            case SERIALIZABLE -> taken().commit("b", 3, 10, doctored ? 25 : 15, READ_C0, NOTE);
+            case STRICT -> taken().commit("b", doctored ? 4 : 3, 10, 15, READ_C0, NOTE);
+            case READ_ONLY -> taken().commit("b", doctored ? 4 : 3, 10, 10, READ_C0);
+            case NO_TRACE ->
+                story.begin("b", 3, 10, NOTE)
+                        .end("b", 4, Result.ABORTED)
+                        .look(5, 20, step(Verb.GET, "note", doctored ? "seen@b" : ""));
+            case SNAPSHOT ->
+                taken().begin("b", 3, 10, READ_C0, doctored ? READ_NONE : READ_C0)
+                        .end("b", 4, Result.ABORTED);
+            case WHOLE_COMMITS -> taken().look(5, doctored ? 20 : 19, READ_C0);
+            case ONE_SLOT ->
+                story.look(5, 10, step(Verb.SCAN, "0,10,10", doctored ? "s0=C0@stock,s1=C0@stock" : "s0=C0@stock"));
+            case FORWARDS -> story.look(5, 12).look(6, doctored ? 11 : 12);
+            case OWN_COMMIT ->
+                story.begin("a", 3, 10, TAKE_C0)
+                        .add(new Event.Ended("a", nanos(4), Result.COMMITTED, "", 20, true, doctored ? 19 : 20));
+            case RESOLVES ->
+                tried(Result.UNKNOWN).add(new Event.Resolved("a", doctored ? Result.UNKNOWN : Result.ABORTED, 0));
+            case ONE_OUTCOME -> taken().add(new Event.Resolved("a", doctored ? Result.ABORTED : Result.COMMITTED, 20));
+            case ONCE ->
+                story.commit("a", 3, 10, 20, step(Verb.ADD, Step.TALLY, "1"))
+                        .look(5, 20, step(Verb.COUNT, Step.TALLY, doctored ? "2" : "1"));
+            case CUT_OFF_READS ->
+                story.span(Condition.CLIENT_CUT_OFF, 2, 5).add(view(Occasion.LATEST, 4, doctored ? 3 : 1.9, 10));
+            case AGE -> taken().add(view(Occasion.LATEST, 5, doctored ? 3.6 : 3.4, 10));
+            case OPEN_IS_FRESH -> taken().add(view(Occasion.OPENED, 5, 4, doctored ? 10 : 20));
+            case NO_STARVING -> (doctored ? tried(Result.ABORTED) : taken()).span(Condition.STORM, 2, 5);
+            case RECOVERS -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.RECOVERY, 2, 5);
+            case GUARDS ->
+                story.commit(
+                        "a",
+                        3,
+                        10,
+                        20,
+                        step(Verb.RESTAMP, "s0", "C0@a"),
+                        step(Verb.ADD, "cranes", doctored ? "5" : "4"));
+            case COLLECTIONS ->
+                story.commit("a", 3, 10, 20, step(Verb.INSERT_BEFORE, "j1", "j0"), step(Verb.INSERT_BEFORE, "j2", "j1"))
+                        .look(5, 20, step(Verb.ORDER, "", doctored ? "j1,j2" : "j2,j1"));
+            case WATCHED_COMMITS ->
+                taken().watch(doctored ? List.of() : List.of(new Event.Told("a", 20)), Set.of("0/s0"));
+            case WATCHED_KEYS -> taken().watch(List.of(new Event.Told("a", 20)), doctored ? Set.of() : Set.of("0/s0"));
+            case DEADLINE -> story.begin("a", 3, 10, TAKE_C0).end("a", doctored ? 16 : 13, Result.REFUSED);
+            case FAILOVER -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.ONE_SERVER_LOST, 2, 5);
+            case PLANNED_CHANGE -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.PLANNED_CHANGE, 2, 5);
+            case OPERATIONS, SURVIVAL, LIMITS, RIGHTS -> probed(Event.Topic.valueOf(promise.name()), doctored);
+        };
+    }
+}
