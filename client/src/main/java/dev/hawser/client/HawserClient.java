@@ -73,7 +73,7 @@ public final class HawserClient implements Hawser {
     }
 
     String trouble() {
-        return engine.connection.trouble().text();
+        return engine.connection.troubleByAddress();
     }
 
     @Override

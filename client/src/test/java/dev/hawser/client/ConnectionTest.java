@@ -49,6 +49,17 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void oneAddressThatIsDownDoesNotHideWhyTheOthersFail() {
+        gateway.down.add("a:1");
+        gateway.frozen.add("b:1");
+        gateway.breakLink();
+        loop.passMillis(5_000);
+
+        assertThat(client.trouble())
+                .isEqualTo("Gateway a:1 failed: connection refused. Gateway b:1 failed: it does not answer.");
+    }
+
+    @Test
     void framesAloneDoNotHideACutOnTheWayOut() {
         gateway.answering = false;
         for (int time = 101; time <= 114; time++) {

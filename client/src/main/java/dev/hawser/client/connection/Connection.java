@@ -10,7 +10,9 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +47,7 @@ public final class Connection {
     private final Moves moves = new Moves();
     private final Lookout lookout;
     private final Alarm redial;
+    private final Map<String, String> troubleByGivenAddress = new ConcurrentSkipListMap<>();
     private @Nullable AddressBook addresses;
     private @Nullable Timer ticker;
     private @Nullable Session session;
@@ -80,6 +83,11 @@ public final class Connection {
     /** Returns why the last session ended, or could not be had. Any thread may call it. */
     public Problem trouble() {
         return trouble;
+    }
+
+    /** Says how each given address last failed, as one that is down could hide the reason. Any thread may call it. */
+    public String troubleByAddress() {
+        return troubleByGivenAddress.isEmpty() ? trouble.text() : String.join(" ", troubleByGivenAddress.values());
     }
 
     public Probes probes() {
@@ -258,6 +266,9 @@ public final class Connection {
         lookout.onSessionEnded();
         session = null;
         trouble = problem;
+        if (addresses().isGiven(lost.address)) {
+            troubleByGivenAddress.put(lost.address, problem.text());
+        }
         tokens.refresh();
         int failedPasses = Math.min(failedSessions++ / addresses().size(), 10);
         long spreadMicros = Math.min(FIRST_REDIAL_MICROS << failedPasses, MAX_REDIAL_MICROS);

@@ -4,10 +4,15 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.net.UnknownHostException;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /** Words a channel's failure for the person who has to mend it. */
 public final class Failures {
+    /** How Netty's native transport words an error, as in "connect(..) failed with error(-111): Connection refused". */
+    private static final Pattern SYSTEM_CALL = Pattern.compile("\\w+\\(\\.\\.\\) failed[^:]*: ([^:]+).*");
+
     private Failures() {}
 
     public static String describe(Throwable failure) {
@@ -21,6 +26,10 @@ public final class Failures {
                 failure.getMessage(), failure.getClass().getSimpleName());
         if (failure instanceof UnknownHostException) {
             return "unknown host " + message;
+        }
+        Matcher systemCall = SYSTEM_CALL.matcher(message);
+        if (systemCall.matches()) {
+            return systemCall.group(1);
         }
         return failure instanceof SSLException ? "TLS failed: " + message : message;
     }

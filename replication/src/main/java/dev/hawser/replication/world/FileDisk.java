@@ -37,7 +37,7 @@ public final class FileDisk implements Disk, Closeable {
         create(folder.toAbsolutePath());
         Path real = folder.toRealPath();
         if (!LOCKED.add(real)) {
-            throw inUse(real);
+            throw inUse();
         }
         try {
             return new FileDisk(real, takeLock(real));
@@ -60,14 +60,14 @@ public final class FileDisk implements Disk, Closeable {
         var channel = FileChannel.open(folder.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
-            throw inUse(folder);
+            throw inUse();
         }
         return channel;
     }
 
-    private static IOException inUse(Path folder) {
-        return new IOException("The data folder " + folder
-                + " is in use by another Hawser server. Stop that server, or give this one a folder of its own.");
+    private static IOException inUse() {
+        return new IOException(
+                "It is in use by another Hawser server. Stop that server, or give this one a folder of its own.");
     }
 
     private static void sync(Path folder) throws IOException {

@@ -114,6 +114,7 @@ class ThreadsTest extends TwoProcesses {
                         .connectTimeout(Duration.ofMillis(300))
                         .connect())
                 .isInstanceOf(UnavailableException.class)
-                .hasMessageContainingAll("127.0.0.1:1", "Check the addresses");
+                .hasMessageContainingAll("127.0.0.1:1", "Check the addresses")
+                .hasMessageNotContaining("(..)");
     }
 }
