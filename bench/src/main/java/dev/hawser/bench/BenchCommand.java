@@ -38,7 +38,7 @@ import picocli.CommandLine.Spec;
         abbreviateSynopsis = true,
         subcommands = MergeCommand.class,
         description = {
-            "Runs a reference workload, checks it, and reports its speed.",
+            "Run a reference workload, check it, and report its speed.",
             "Without --connect it starts a local cluster, and removes it afterwards. It exits with 1 on any violation."
         })
 public final class BenchCommand implements Callable<Integer> {

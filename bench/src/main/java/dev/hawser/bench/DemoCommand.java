@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** A small {@code peak}, with every console and service in a JVM of its own, that loses a leader midway. */
 @Command(
         name = "demo",
-        description = "Runs a small port on three servers, kills a leader midway, and checks that nothing was lost.")
+        description = "Run a small port on three servers, kill a leader midway, and check that nothing was lost.")
 public final class DemoCommand implements Callable<Integer> {
     private static final double SCALE = 0.002;
     private static final int HOT_WRITERS = 4;

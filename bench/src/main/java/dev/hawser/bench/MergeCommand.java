@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 /** Puts the results of a run's parts together. */
 @Command(
         name = "merge",
-        description = "Merges the result files of all parts of a run, checks them, and reports as for one machine.")
+        description = "Merge the result files of all parts of a run, check them, and report as for one machine.")
 final class MergeCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "The result of each part.")
     private List<Path> files = new ArrayList<>();

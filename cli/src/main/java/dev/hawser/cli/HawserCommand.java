@@ -10,6 +10,7 @@ import dev.hawser.simulation.SimulateCommand;
 import dev.hawser.audit.AuditCommand;
 import dev.hawser.torture.TortureCommand;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -18,7 +19,6 @@ import picocli.CommandLine.ScopeType;
 /** The root of the command line. */
 @Command(
         name = "hawser",
-        description = "Live shared objects with optimistic, strictly serializable transactions.",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpWidth = 110,
@@ -56,9 +56,10 @@ public final class HawserCommand {
 
     static CommandLine commandLine() {
         var root = new CommandLine(new HawserCommand());
-        // Set here, as the subcommands would inherit it from the annotation.
+        // Set here, as the subcommands would inherit them from the annotation.
         root.getCommandSpec()
                 .usageMessage()
+                .description("Live shared objects with optimistic, strictly serializable transactions.")
                 .footer("%nTo try it: hawser cluster up, then hawser status. Every command has --help.");
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((mistake, arguments) -> explain(mistake))
@@ -68,8 +69,8 @@ public final class HawserCommand {
     private static int explain(ParameterException mistake) {
         CommandLine command = mistake.getCommandLine();
         command.getErr().println(mistake.getMessage());
-        if (!CommandLine.UnmatchedArgumentException.printSuggestions(mistake, command.getErr())
-                && !command.getSubcommands().isEmpty()) {
+        boolean needsSubcommand = !(command.getCommand() instanceof Callable);
+        if (!CommandLine.UnmatchedArgumentException.printSuggestions(mistake, command.getErr()) && needsSubcommand) {
             command.usage(command.getErr());
         } else {
             command.getErr()

@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "simulate",
         description =
-                "Runs the whole system through random faults in a deterministic simulation, and checks its promises.",
+                "Run the whole system through random faults in a deterministic simulation, and check its promises.",
         mixinStandardHelpOptions = true)
 public final class SimulateCommand implements Callable<Integer> {
     private static final String LOG_SETTING = "org.slf4j.simpleLogger.";

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code torture check} command. */
-@Command(name = "check", description = "Judges a recorded history. Exits with 1 on a violation.")
+@Command(name = "check", description = "Judge a recorded history. It exits with 1 on a violation.")
 @SuppressWarnings("NullAway.Init")
 final class CheckCommand implements Callable<Integer> {
     @Spec

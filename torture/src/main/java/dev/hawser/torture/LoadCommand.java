@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "load",
         description = {
-            "Runs the clients against a running cluster, to which you do the faults, and records a history.",
+            "Run the clients against a running cluster, to which you do the faults, and record a history.",
             "All clients run on this machine, as the history needs one clock. When the load ends, it waits for the"
                     + " cluster to be whole, resolves every unknown and records the final state. Then run 'check'."
         })

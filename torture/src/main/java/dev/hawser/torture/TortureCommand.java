@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "torture",
         description = {
-            "Kills, freezes, cuts off and wipes real servers and clients under load, and checks what the clients saw.",
+            "Kill, freeze, cut off and wipe real servers and clients under load, and check what the clients saw.",
             "After each round of faults, every unknown must resolve and every client commit again. Exits with 1 on a"
                     + " violation, and then keeps the history and the servers' logs."
         },
