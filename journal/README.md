@@ -14,6 +14,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [client-views](client-views.md) | Which structure lets a process keep old snapshots cheaply? |
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
+| [typescript-client](typescript-client.md) | How does a browser get the same promises? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
