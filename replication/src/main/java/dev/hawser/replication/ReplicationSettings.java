@@ -42,17 +42,6 @@ public record ReplicationSettings(
         return defaults().withSizes(8 << 10, 512).withCheckpointsAfter(16 << 10, 100);
     }
 
-    public ReplicationSettings withTimes(long heartbeatMicros, long electionTimeoutMicros) {
-        return new ReplicationSettings(
-                heartbeatMicros,
-                electionTimeoutMicros,
-                segmentBytes,
-                entryBytes,
-                checkpointLogBytes,
-                checkpointEntries,
-                checkpointBytesPerSecond);
-    }
-
     public ReplicationSettings withSizes(int segmentBytes, int entryBytes) {
         return new ReplicationSettings(
                 heartbeatMicros,

@@ -26,10 +26,6 @@ public record Doubt(TxId id, List<Span> spans) {
         return KEYS.from().plus(id.sortable()).plusLong(attempt);
     }
 
-    public boolean covers(Span span) {
-        return spans.stream().anyMatch(span::overlaps);
-    }
-
     public byte[] toObject() {
         var out = new ByteWriter();
         id.write(out);

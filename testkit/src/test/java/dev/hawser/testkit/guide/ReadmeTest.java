@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** The README's sample, with what it takes to run it. */
 @Timeout(120)
+@SuppressWarnings("SameNameButDifferent") // The sample declares a Container of its own.
 class ReadmeTest {
     private final Executor uiThread = Runnable::run;
     private final List<String> drawn = new CopyOnWriteArrayList<>();

@@ -92,6 +92,15 @@ class MapTest extends TwoProcesses {
     }
 
     @Test
+    void oneUpdateSetsSeveralFields() throws Exception {
+        us.run(tx -> boxes().put(tx, "a", LIGHT));
+        Update liftAndWeigh = Update.set("status", Status.ON_CRANE).andSet("weight", 9);
+        us.run(tx -> boxes().update(tx, "a", liftAndWeigh));
+
+        assertThat(boxes().get(us.snapshot(), "a")).isEqualTo(new Box(Status.ON_CRANE, 9, null));
+    }
+
+    @Test
     void failedGuardAbortsTheWholeTransactionAndNamesTheObject() throws Exception {
         us.run(tx -> boxes().put(tx, "a", LIGHT));
         Update lift = Update.set("status", Status.ON_CRANE).onlyIf("status", Status.IN_YARD);
