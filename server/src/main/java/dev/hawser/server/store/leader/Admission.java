@@ -34,6 +34,9 @@ final class Admission {
     /** After this, a group that was to vote last votes like any other, so that a silent partner is dealt with as usual. */
     private static final long WAIT_FOR_VOTES_MICROS = Micros.ofMillis(200);
 
+    /** A no for the sake of a turn rides with the holder's attempt. A batch of its own would get in the holder's way. */
+    private static final long WAIT_FOR_HOLDER_MICROS = Micros.ofMillis(10);
+
     private final GroupContext context;
     private final GroupState state;
     private final Validator validator;
@@ -87,7 +90,7 @@ final class Admission {
         request.othersProposal = votes.proposalOfAllOthers(request.groups);
         if (votes.isDenied()) {
             votingLast.remove(id);
-            deny(request, Denial.of(Denial.Reason.ABANDONED));
+            batcher.logSoon(new Command.Deny(id, Denial.of(Denial.Reason.ABANDONED)), answering(request));
         } else if (request.othersProposal > 0) {
             stopAwaitingVotes(request);
         }
@@ -185,13 +188,14 @@ final class Admission {
         if (olderTurn.passing() && mayWait(request)) {
             waiting.add(request);
         } else {
-            deny(request, olderTurn.denial());
+            batcher.logWithin(
+                    WAIT_FOR_HOLDER_MICROS, new Command.Deny(request.id, olderTurn.denial()), answering(request));
         }
         return true;
     }
 
-    private void deny(Request request, Denial denial) {
-        batcher.logSoon(new Command.Deny(request.id, denial), vote -> answer(request, Objects.requireNonNull(vote)));
+    private Batcher.Callback answering(Request request) {
+        return vote -> answer(request, Objects.requireNonNull(vote));
     }
 
     private boolean mayWait(Request request) {

@@ -56,7 +56,8 @@ final class Batcher {
     private boolean hurried;
     private boolean overtaking;
     private boolean proposalPosted;
-    private @Nullable Timer linger;
+    private Timer linger = () -> {};
+    private long lingerUntilMicros = Long.MAX_VALUE;
     private boolean stopped;
 
     Batcher(GroupContext context, Replica replica, Lag lag) {
@@ -97,9 +98,17 @@ final class Batcher {
 
     /** Logs the command with the next batch, but does not start one that a more urgent command would have to wait for. */
     void logSoon(@Nullable Command command, Callback callback) {
+        logWithin(LINGER_MICROS, command, callback);
+    }
+
+    /** Logs the command with the next batch, and starts one only if none has gone in so long. */
+    void logWithin(long micros, @Nullable Command command, Callback callback) {
         queued.add(new Item(command, callback));
-        if (linger == null) {
-            linger = context.loop().schedule(LINGER_MICROS, this::hurry);
+        long untilMicros = context.nowMicros() + micros;
+        if (untilMicros < lingerUntilMicros) {
+            linger.cancel();
+            linger = context.loop().schedule(micros, this::hurry);
+            lingerUntilMicros = untilMicros;
         }
     }
 
@@ -190,11 +199,9 @@ final class Batcher {
         if (stopped) {
             return;
         }
-        if (linger != null) {
-            // Left running, it would cut short the wait of whatever lingers next.
-            linger.cancel();
-            linger = null;
-        }
+        // Left running, it would cut short the wait of whatever lingers next.
+        linger.cancel();
+        lingerUntilMicros = Long.MAX_VALUE;
         proposedClock = stamp();
         while (!early.isEmpty() && early.element().time() <= proposedClock) {
             queued.add(early.remove().item());
