@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Usage, from the repository's root, with retry-and-backoff.patch applied:
+#   journal/turns/sweep.sh MODE WRITERS... >> journal/turns/curves.csv
+set -euo pipefail
+mode=$1
+shift
+json=$(mktemp)
+trap 'rm -f "$json"' EXIT
+for writers in "$@"; do
+  HAWSER_LOSERS=$mode ./hawser bench storm --writers "$writers" --warmup 4s --duration 6s --json "$json" >/dev/null 2>&1
+  python3 - "$json" "$mode" "$writers" <<'PYTHON'
+import json, sys
+run = json.load(open(sys.argv[1]))
+keys = ["commitsPerSecond", "jain", "attemptsPerCommit", "maxWaitMs", "unfinished", "violations"]
+print(*sys.argv[2:], *(run[key] for key in keys), sep=",")
+PYTHON
+done
