@@ -18,12 +18,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Objects are created and deleted for ever, each under a new key. Once the retentions have passed, nothing is left. */
 class EndlessDeletesTest {
-    private static final int ROUNDS = 170;
-    private static final int KEYS_PER_ROUND = 1_000;
-    private static final String PADDING = "k".repeat(900);
-
-    /** Room for the log since the last checkpoint. The keys of each half of the test come to 150 MB. */
-    private static final long SLACK_BYTES = 100 << 20;
+    /** Room for the log since the last checkpoint, and for the latest commits. */
+    private static final long SLACK_BYTES = 80 << 20;
 
     @RegisterExtension
     static final Rig RIG = new Rig(ClusterPlan.servers(1)
@@ -32,40 +28,57 @@ class EndlessDeletesTest {
             .setting("retention.outcomes-seconds", "5")
             .setting("retention.unheard-outcomes-seconds", "5"));
 
+    /** Something that lives for one transaction. */
+    public record Ticket(byte[] scan) {}
+
     private final Hawser hawser = RIG.connect();
-    private final SharedMap<String, Integer> tickets =
-            hawser.open(Rig.shareIn(1)).map("tickets", String.class, Integer.class);
+    private final ServerProcess server = RIG.server(1);
+    private final SharedMap<String, Ticket> tickets =
+            hawser.open(Rig.shareIn(1)).map("tickets", String.class, Ticket.class);
+
+    private int rounds;
 
     @Test
-    void memoryAndDiskStayFlat() {
-        ServerProcess server = RIG.server(1);
-        File data = server.dataFolder().toFile();
-        long heapAtFirst = server.liveHeapBytes();
+    void deletedKeysLeaveTheHeap() {
+        long limit = server.liveHeapBytes() + SLACK_BYTES;
 
-        // The log's files and their spares take a while to reach their number.
-        long mostDiskEarly = 0;
-        for (int round = 0; round < ROUNDS; round++) {
-            createAndDelete(round);
-            mostDiskEarly = Math.max(mostDiskEarly, diskBytes(data));
-        }
-        for (int round = ROUNDS; round < 2 * ROUNDS; round++) {
-            createAndDelete(round);
+        // The keys come to 54 MB, and store and gateway each remember a delete twice.
+        for (int round = 0; round < 60; round++) {
+            createAndDelete(1_000, "k".repeat(900), new Ticket(new byte[0]));
         }
 
-        assertThat(diskBytes(data)).isLessThan(mostDiskEarly + SLACK_BYTES);
         long giveUpNanos = System.nanoTime() + Patience.LIMIT.toNanos();
         long heap = server.liveHeapBytes();
-        while (heap >= heapAtFirst + SLACK_BYTES && System.nanoTime() < giveUpNanos) {
+        while (heap >= limit && System.nanoTime() < giveUpNanos) {
             heap = server.liveHeapBytes();
         }
-        assertThat(heap).isLessThan(heapAtFirst + SLACK_BYTES);
+        assertThat(heap).isLessThan(limit);
     }
 
-    private void createAndDelete(int round) {
-        List<String> keys = IntStream.range(0, KEYS_PER_ROUND)
-                .mapToObj(key -> round + "/" + key + PADDING)
+    @Test
+    void deletedObjectsLeaveTheDisk() {
+        // The log keeps up to 256 MB for a quiet group's sake, so it reaches its full size only after that.
+        long mostAtFirst = mostDiskBytesWhileWriting(400);
+
+        assertThat(mostDiskBytesWhileWriting(200)).isLessThan(mostAtFirst + SLACK_BYTES);
+    }
+
+    private long mostDiskBytesWhileWriting(int megabytes) {
+        var ticket = new Ticket(new byte[256 << 10]);
+        long most = 0;
+        for (int round = 0; round < megabytes; round++) {
+            createAndDelete(4, "", ticket);
+            most = Math.max(most, diskBytes(server.dataFolder().toFile()));
+        }
+        return most;
+    }
+
+    private void createAndDelete(int count, String padding, Ticket ticket) {
+        int round = rounds++;
+        List<String> keys = IntStream.range(0, count)
+                .mapToObj(key -> round + "/" + key + padding)
                 .toList();
-        run(hawser, tx -> keys.forEach(key -> tickets.put(tx, key, round)));
+        run(hawser, tx -> keys.forEach(key -> tickets.put(tx, key, ticket)));
         run(hawser, tx -> keys.forEach(key -> tickets.delete(tx, key)));
     }
 

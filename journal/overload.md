@@ -1,0 +1,92 @@
+# Overload, herds and pileups
+
+Every figure here is from a machine whose load average was between 35 and 150 on 32 cores, from other work. Unless stated, the run is
+`peak --scale 0.03` (95 processes, about 2,000 commits a second), with three servers pinned to three cores and the driver to nine. The other work
+used those cores too, so **capacity drifted during a run by more than the 10% that the goodput target allows**. Single runs; read them for their shape.
+
+## The problem
+
+A lane shed work only once most votes took 400 ms. By then the loop was closed: a late view is a stale snapshot, a stale snapshot loses, a loser takes a turn
+and runs again, and that makes views later. Transactions ran until their deadline and ended as conflicts or unknowns, and each unknown cost a resolve in
+every group. With `--rate 2`, the cluster fell into this state during the warm-up and never left it: 3.3 attempts a commit, hot entries at 3 a second of 400,
+views stalled for 6.8 s, and 24 elections in the logs, where a run without trouble has about 10 (its start, and the counting of memory at its end).
+
+## Where should work wait?
+
+Only the process sees the whole delay, from sending to its own view, whichever of lane, leader, hub or its own loop is the slow one. And only there
+can work wait *before its body runs*, without a snapshot to go stale. So the limit is in the client (`Window`), and the lane's stays as a backstop.
+Lowering the lane's 400 ms was not built: it sees neither the hub nor the frames, and can only refuse, which a closed loop must never be.
+
+| Option | Capacity a second | Goodput | Normal after | Conflicts | Unknown | Longest view stall |
+|---|---|---|---|---|---|---|
+| The lane alone | 3,919 | 108% | 14.9 s | 11,137 | 965 | 3.6 s |
+| The lane alone, `--rate 2` | collapsed beforehand | | never | 31,242 | 5,027 | 6.8 s |
+| A: a window cut by delay, down to 4; target 50 ms | 4,879 | 50% | 11.9 s | 2,728 | 234 | 0.5 s |
+| B: never below the best recent rate, target 80 ms; queues cut to a second's work | 6,434 | 93% | 4.9 s | 714 | 10 | 0.5 s |
+| B, and noticing a longer way | 3,612 | 82% | 7.9 s | 762 | 76 | 1.2 s |
+| **C: that, and giving up stale calls early** | 5,031 | 73% | 4.0 s | 508 | 0 | 0.9 s |
+| C again | 2,217 (understated) | 162% | 4.0 s | 151 | 0 | 0.8 s |
+| C, `--rate 2` | 5,207 | 97% | see below | 617 | 0 | 0.7 s |
+
+With `--rate 2` the usual load is 77% of the capacity. The median was normal 6 s after the overload, but a few hot transactions a second were still refused,
+so the run never had three normal seconds.
+
+What went wrong on the way:
+
+- **A starved the busy processes.** Ninety quiet consoles never reach a window of 4, so they kept the delay up, and the four services that send most
+  of the work gave way until they had nothing. Hence the floor of best recent rate times allowed delay.
+- **A's queue only stopped growing.** When throughput then halved, calls waited in it for their whole deadline. Now it is cut to what it serves in a second.
+- **B took a longer way for overload, for ever.** In virtual time, a cluster that moved 200 ms away left the window decaying by 5% a second, just fast enough
+  to look healthy. A process now remembers its rate for longer, and on losing 30% of it with no cure, accepts the delay.
+- **Calls left the queue 100 ms before their deadline**, and became unknowns. The margin is now three times the recent delay.
+
+## Who is refused?
+
+A limit on a queue's length or wait cannot tell overload from a caller that keeps 4,000 transactions in flight, or from a stall. The difference is that only in
+overload does the number *in progress* keep growing after waits have become long. `Backlog` refuses on that. The same rule guards each key's line and each share's
+turns (`Crowds`), and calls that wait there take no room in the window, so a hot key costs only its own callers.
+
+The lane no longer refuses reruns, and no longer counts the votes that one stall held up as slow.
+
+Not solved: thousands of processes that each stay under a window of 4 are held only by the lane's backstop, and so is the TypeScript client, which has no window.
+Raft's heartbeats still share a loop with the group's work; short queues were enough to keep leaders in office in these runs.
+
+## A frozen gateway
+
+A link is called dead after 1.5 s, and views stalled for 2.5 s. A shorter limit would move every process whenever a network or the process itself hiccups.
+Instead, after half a second of total silence, a process sends an empty hello to another gateway, and moves only if that is welcomed first (`Scout`). A false
+alarm costs one hello, at most every 10 s.
+
+| Fault, servers on six cores | Views stalled | Commits stalled | Normal after | Unfinished |
+|---|---|---|---|---|
+| `freeze-server` | 0.70 s | 0.44 s | 0.9 s | 0 |
+| `reconnect` (current again after 0.53 s) | 0.26 s | 0.03 s | 1.0 s | 0 |
+
+In those runs the 95 processes opened their shares at the start with a p99 of about 160 ms. A `reconnect` at scale 0.06, on a cluster that was overloaded
+before the fault, had all consoles current after 1.2 s.
+
+## Pileups
+
+Over five minutes, the servers' live memory ended at 858 MiB with `pause-consoles` and 913 MiB without, and the consoles were current 2.2 s after waking.
+The paused consoles send nothing, and that run was starved of CPU and refused 1.7% of its work, so it committed 3% less. A first try failed, because the paused
+driver was gone when it was to be woken; why is not known.
+
+Creating and deleting 1,000 objects a round under new keys of 900 bytes, with deletes kept for 1 s:
+
+| Rounds | 75 | 150 | 225 | 300 | 375 | 450 | 12 s idle |
+|---|---|---|---|---|---|---|---|
+| Live heap, MiB | 264 | 264 | 245 | 312 | 313 | 280 | 63 |
+| Disk, MiB | 182 | 301 | 288 | 292 | 298 | 291 | 291 |
+
+The first two drafts of `EndlessDeletesTest` failed, and were wrong: one guessed at absolute sizes under load, and the other took the disk's size before the
+log had reached the 256 MB that it may keep for a quiet group.
+
+## Hostile sessions
+
+| What | Bound | What remains |
+|---|---|---|
+| A packet of 2 million items | The session is not read for a microsecond an item. A bulk load sends such packets, so they cannot be refused | Each still holds up its lane once, and many sessions can take turns at it |
+| A packet of millions of tiny messages | 65,536, or the session ends | |
+| An honest upload of over 10 s | Bytes count as signs of life; the port ends a drip | |
+| Sessions of one identity | Three quarters of a gateway's | Two identities can fill it, and without tokens everybody is an admin |
+| An origin for each transaction | 4 a session, then 10,000 and 2 a second for the identity on each lane | Each new session brings 4 more |
