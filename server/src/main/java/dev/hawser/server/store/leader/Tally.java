@@ -7,7 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The other groups' votes on one attempt, as far as they have come in. */
+/**
+ * The other groups' votes on one attempt, as far as they have come in.
+ *
+ * <p>A process can send different work under one id, so some votes may be on another attempt of the same name. That may
+ * spoil its own transaction, but must neither keep a group from deciding nor lead it to a time that it cannot take.
+ */
 final class Tally {
     final long startedAtMicros;
     long askedAtMicros;
@@ -54,16 +59,21 @@ final class Tally {
 
     /** Returns the highest proposal if all the participants but this group have voted yes, or else 0. */
     long proposalOfAllOthers(List<Integer> groups) {
-        return yeses.size() == groups.size() - 1 && groups.containsAll(yeses) ? highestProposal : 0;
+        int missing = groups.size() - 1;
+        for (int group : yeses) {
+            missing -= groups.contains(group) ? 1 : 0;
+        }
+        return missing == 0 ? highestProposal : 0;
     }
 
     /** Returns the decision on the attempt that this group prepared, or null while votes are missing. */
     @Nullable
     Command decision(Prepared prepared) {
-        if (commitTime > 0) {
+        if (commitTime >= prepared.proposal()) {
             return new Command.Commit(prepared.id(), commitTime);
         }
-        if (denied) {
+        // A commit below this group's proposal was made without its vote, so it is that of an earlier use of the id.
+        if (denied || commitTime > 0) {
             return new Command.Abort(prepared.id());
         }
         long others = proposalOfAllOthers(prepared.groups());
