@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.store.state.FeedStep;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** The last steps of a group's feed. Every replica keeps them, so that hubs carry on where they were after a failover. */
 public final class FeedTail {
     private static final int STEP_OVERHEAD_BYTES = 128;
+
+    /** Room for the largest attempt and the rest of its batch, and still less than a link to a process can carry. */
+    private static final int MAX_STEP_BYTES = Attempt.MAX_BYTES + (6 << 20);
 
     /** A step, and how many bytes the feed had carried before it. */
     record Kept(FeedStep step, long offset) {}
@@ -21,7 +25,15 @@ public final class FeedTail {
         this.limitBytes = limitBytes;
     }
 
+    /**
+     * Keeps the step, unless it is too large to send. Appends and places in lists make entries many times their own
+     * size. Hubs then find a gap in the feed, and copy their shares afresh.
+     */
     public void add(FeedStep step) {
+        if (step.entries().length > MAX_STEP_BYTES) {
+            clear();
+            return;
+        }
         byPreviousIndex.put(step.previousIndex(), new Kept(step, endOffset));
         endOffset += step.entries().length + STEP_OVERHEAD_BYTES;
         // The oldest step is not counted, so one huge commit does not push hubs off the tail.
