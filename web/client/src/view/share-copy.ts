@@ -14,6 +14,8 @@ const DOUBT_KEYS: KeyRange = { from: '\xff\0', to: '\xff\x01' };
 interface Doubt {
   readonly id: TransactionId;
   readonly spans: readonly Span[];
+  /** The shares in other groups that the commit writes, and may reach before this one. */
+  readonly otherShares: readonly number[];
 }
 
 /** One share, as a snapshot or a transaction sees it. */
@@ -77,5 +79,5 @@ function readDoubt({ object }: Entry): Doubt {
   const field = readFields(object).get('doubt');
   if (!field) throw new MalformedError('a doubt lacks its field');
   const input = new Reader(field);
-  return { id: readId(input), spans: input.list(readSpan) };
+  return { id: readId(input), spans: input.list(readSpan), otherShares: input.list((share) => share.varint()) };
 }

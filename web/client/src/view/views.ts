@@ -23,12 +23,15 @@ export class Views {
   readonly #stagedCommits = new Set<TransactionId>();
   readonly #received = new Map<number, ShareCopy>();
   #arrivedInPart = new Set<TransactionId>();
+  #stagedCatchUp = false;
+  /** The doubts that were open during a catch-up, which may have hidden their arrival in another share. */
+  #perhapsArrived = new Set<TransactionId>();
   #freshAt = this.latest.freshAt;
   #copiesChanged = false;
 
   /** Whether frames have been received that the latest snapshot does not show. */
   get isHeldBack(): boolean {
-    return this.#arrivedInPart.size > 0;
+    return this.#arrivedInPart.size > 0 || (this.#perhapsArrived.size > 0 && this.#mayHaveHalfACommit());
   }
 
   /** The shares of the last whole frame. */
@@ -56,11 +59,13 @@ export class Views {
   dropStaged(): void {
     this.#staged.clear();
     this.#stagedCommits.clear();
+    this.#stagedCatchUp = false;
   }
 
   onFramePart({ share, content, data }: Incoming<'framePart'>): void {
     const held = this.#staged.get(share) ?? this.#received.get(share);
     if (!held) return;
+    this.#stagedCatchUp ||= content !== 'entries';
     const input = new Reader(data);
     const changes = content === 'entries' ? input.all((entry) => this.#readEntry(entry)).flat() : input.all(readChange);
     const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : held.tree);
@@ -91,6 +96,16 @@ export class Views {
   #findPartialCommits(): void {
     const inDoubt = [...this.#received.values()].flatMap((copy) => copy.doubts.map((doubt) => doubt.id));
     this.#arrivedInPart = new Set(inDoubt.filter((id) => this.#arrivedInPart.has(id) || this.#stagedCommits.has(id)));
+    this.#perhapsArrived = new Set(inDoubt.filter((id) => this.#stagedCatchUp || this.#perhapsArrived.has(id)));
+  }
+
+  /** A catch-up names no commits, so a share that one writes must count as having it, unless it has the doubt too. */
+  #mayHaveHalfACommit(): boolean {
+    const lacksDoubt = (share: number, id: TransactionId) =>
+      this.#received.get(share)?.doubts.every((doubt) => doubt.id !== id);
+    return [...this.#received.values()]
+      .flatMap((copy) => copy.doubts)
+      .some(({ id, otherShares }) => this.#perhapsArrived.has(id) && otherShares.some((s) => lacksDoubt(s, id)));
   }
 
   #publish(): void {

@@ -19,8 +19,10 @@ export const putSlot = (slot: string, value: string): Change => ({
 });
 export const endDoubt: Change = { kind: 'delete', key: DOUBT_KEY };
 
-export function doubtOn(slot: string): Change {
-  const doubt = writeId(new Writer(), SOME_ID).varint(1).byte(0).key(slotKey(slot)).finish();
+export function doubtOn(slot: string, ...otherShares: number[]): Change {
+  const out = writeId(new Writer(), SOME_ID).varint(1).byte(0).key(slotKey(slot)).varint(otherShares.length);
+  for (const share of otherShares) out.varint(share);
+  const doubt = out.finish();
   return { kind: 'put', key: DOUBT_KEY, object: writeFields(new Map([['doubt', doubt]])) };
 }
 

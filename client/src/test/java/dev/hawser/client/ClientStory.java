@@ -124,8 +124,8 @@ abstract class ClientStory {
         return new Change.Put(Key.of(key), Fields.of("v", value.getBytes(StandardCharsets.UTF_8)));
     }
 
-    static Change doubt(TxId id, String key) {
-        return new Change.Put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of(key))).toObject());
+    static Change doubt(TxId id, String key, Integer... otherShares) {
+        return new Change.Put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of(key)), List.of(otherShares)).toObject());
     }
 
     static Change settle(TxId id) {

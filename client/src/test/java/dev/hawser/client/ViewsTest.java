@@ -173,6 +173,32 @@ class ViewsTest extends ClientStory {
     }
 
     @Test
+    void noViewShowsHalfACommitThatCameInsideANetChange() {
+        gateway.send(
+                entry(BERTH, 101, MOVE, doubt(MOVE, "slot", YARD)),
+                section(YARD, Section.Kind.NET_CHANGE, put("slot", "empty")),
+                end(102));
+        gateway.send(end(103));
+        assertThat(client.snapshot().time()).isEqualTo(100);
+
+        gateway.send(entry(BERTH, 104, MOVE, settle(MOVE), put("slot", "full")), end(104));
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("empty");
+        assertThat(read(client.snapshot(), "berth", "slot")).isEqualTo("full");
+    }
+
+    @Test
+    void aNetChangeIsShownIfTheCommitInDoubtCannotBeInIt() {
+        TxId withAClosedShare = foreign(2);
+        gateway.send(
+                entry(BERTH, 101, MOVE, doubt(MOVE, "slot", YARD)),
+                entry(BERTH, 102, withAClosedShare, doubt(withAClosedShare, "other", 77)),
+                section(YARD, Section.Kind.NET_CHANGE, put("other", "new"), doubt(MOVE, "slot", BERTH)),
+                end(102));
+
+        assertThat(read(client.snapshot(), "yard", "other")).isEqualTo("new");
+    }
+
+    @Test
     void closingTheShareWithTheDoubtLetsTheViewGoOn() {
         gateway.send(
                 entry(BERTH, 101, MOVE, doubt(MOVE, "slot")), entry(YARD, 102, MOVE, put("slot", "empty")), end(102));

@@ -44,9 +44,7 @@ final class Submission {
         List<Part> parts = new ArrayList<>(touches.size());
         for (Draft.Touch touch : touches) {
             Part part = touch.writer.toPart(touch.share.id());
-            if (!part.reads().isEmpty()
-                    || !part.guards().isEmpty()
-                    || !part.writes().isEmpty()) {
+            if (!part.isEmpty()) {
                 check(touch.share, part);
                 parts.add(part);
                 shares.add(touch.share);

@@ -1,10 +1,12 @@
 package dev.hawser.client.view;
 
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.TxId;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,14 +24,30 @@ final class Doubts {
         return ids;
     }
 
-    boolean holdBackTheView() {
-        return !arrivedInPart.isEmpty();
+    boolean holdBackTheView(Map<Integer, LiveShare> shares) {
+        if (!arrivedInPart.isEmpty()) {
+            return true;
+        }
+        return !perhapsArrived.isEmpty()
+                && shares.values().stream()
+                        .flatMap(share -> share.doubts().stream())
+                        .anyMatch(doubt -> perhapsArrived.contains(doubt.id()) && mayBeInAnother(doubt, shares));
+    }
+
+    /**
+     * A catch-up names no commits, so an open share that the commit writes must count as having it, unless it has the
+     * doubt too. If it lacks both, its group will soon park the attempt or deny it.
+     */
+    private static boolean mayBeInAnother(Doubt doubt, Map<Integer, LiveShare> shares) {
+        return doubt.otherShares().stream()
+                .map(shares::get)
+                .anyMatch(other -> other != null && !other.hasInDoubt(doubt.id()));
     }
 
     /** Takes stock, and tells whether a commit has settled that watchers can no longer be given whole. */
     boolean recount(Collection<LiveShare> shares) {
         Set<TxId> current = new HashSet<>();
-        shares.forEach(share -> current.addAll(share.doubts()));
+        shares.forEach(share -> share.doubts().forEach(doubt -> current.add(doubt.id())));
         ids = current;
         arrivedInPart.retainAll(current);
         return perhapsArrived.retainAll(current);

@@ -42,7 +42,7 @@ final class LiveShare {
     boolean handedOut;
 
     private ShareCopy copy;
-    private List<TxId> doubts = List.of();
+    private List<Doubt> doubts = List.of();
     private @Nullable TreeEditor<byte[]> staged;
     private boolean stagedCatchUp;
     private boolean stagedDoubts;
@@ -56,8 +56,12 @@ final class LiveShare {
         return copy;
     }
 
-    List<TxId> doubts() {
+    List<Doubt> doubts() {
         return doubts;
+    }
+
+    boolean hasInDoubt(TxId id) {
+        return doubts.stream().anyMatch(doubt -> doubt.id().equals(id));
     }
 
     boolean isStaging() {
@@ -95,11 +99,11 @@ final class LiveShare {
         Tree<byte[]> objects = Objects.requireNonNull(staged).freeze();
         copy = new ShareCopy(handle.name(), objects);
         standing = Standing.CURRENT;
-        List<TxId> before = doubts;
+        List<Doubt> before = doubts;
         if (stagedCatchUp || stagedDoubts) {
             doubts = new ArrayList<>(0);
             for (Cursor<byte[]> cursor = objects.scan(Doubt.KEYS); cursor.next(); ) {
-                doubts.add(Doubt.fromObject(cursor.value()).id());
+                doubts.add(Doubt.fromObject(cursor.value()));
             }
         }
         dropStaged();

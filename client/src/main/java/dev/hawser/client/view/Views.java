@@ -148,7 +148,7 @@ public final class Views {
         doubts.onFrame(stagedEntries, stagedCatchUp);
         stagedEntries.forEach(trail::add);
         clearFrame();
-        heldBack = doubts.holdBackTheView() || !adrift.isEmpty();
+        heldBack = doubts.holdBackTheView(byId) || !adrift.isEmpty();
         if (heldBack) {
             holdBack();
         } else {

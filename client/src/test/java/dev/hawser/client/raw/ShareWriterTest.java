@@ -68,7 +68,7 @@ class ShareWriterTest {
     void onlyKeysInDoubtAreUnreadable() {
         TxId id = new TxId(0, 1, 2);
         TreeEditor<byte[]> objects = base.tree().edit();
-        objects.put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of("d"))).toObject());
+        objects.put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of("d")), List.of()).toObject());
         ShareCopy doubtful = new ShareCopy("yard", objects.freeze());
 
         assertThat(doubtful.get(Key.of("b"))).isEqualTo(ONE);

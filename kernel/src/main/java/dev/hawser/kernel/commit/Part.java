@@ -17,6 +17,15 @@ import java.util.List;
  * @param reads the keys, absent ones too, and the ranges that must not have been written since the snapshot
  */
 public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> writes) {
+    /** Returns the empty part by which a group learns that the attempt also writes a share in another group. */
+    public static Part mentionOf(int share) {
+        return new Part(share, List.of(), List.of(), List.of());
+    }
+
+    public boolean isEmpty() {
+        return reads.isEmpty() && guards.isEmpty() && writes.isEmpty();
+    }
+
     public void write(ByteWriter out) {
         out.writeVarint(share)
                 .writeList(reads, Span::write)

@@ -14,8 +14,10 @@ import java.util.List;
  *
  * <p>A doubt is an ordinary object under a reserved key, so copies, frames and checkpoints carry it with no code of
  * their own. The entry that settles the commit deletes it, together with making the commit's changes, if any.
+ *
+ * @param otherShares the shares in other groups that the commit writes, and may reach before this one
  */
-public record Doubt(TxId id, List<Span> spans) {
+public record Doubt(TxId id, List<Span> spans, List<Integer> otherShares) {
     /** Where a share keeps its doubts. */
     public static final KeyRange KEYS = new KeyRange(Key.RESERVED.successor(), KeyRange.ALL.to());
 
@@ -29,7 +31,8 @@ public record Doubt(TxId id, List<Span> spans) {
     public byte[] toObject() {
         var out = new ByteWriter();
         id.write(out);
-        return Fields.of(FIELD, out.writeList(spans, Span::write).toArray());
+        return Fields.of(
+                FIELD, out.writeList(spans, Span::write).writeInts(otherShares).toArray());
     }
 
     public static Doubt fromObject(byte[] object) {
@@ -38,6 +41,6 @@ public record Doubt(TxId id, List<Span> spans) {
             throw new MalformedException("a doubt lacks its field");
         }
         ByteReader in = value.reader();
-        return new Doubt(TxId.read(in), in.readList(Span::read));
+        return new Doubt(TxId.read(in), in.readList(Span::read), in.readList(ByteReader::readInt));
     }
 }

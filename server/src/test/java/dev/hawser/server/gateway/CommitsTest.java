@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -34,13 +35,17 @@ class CommitsTest {
     private final ScriptedProcess process = scene.process(yard, berth, scene.gate);
 
     @Test
-    void eachGroupGetsItsOwnPartsAndTheCommitIsAtTheHighestProposal() {
+    void eachGroupGetsItsOwnPartsWithMentionsOfTheRestAndTheCommitIsAtTheHighestProposal() {
         Attempt attempt = scene.submit(process, yard, berth, scene.gate);
         Validate toFirst = scene.first.take(Validate.class).get(0);
         Validate toSecond = scene.second.take(Validate.class).get(0);
         assertThat(toFirst.groups()).containsExactly(1, 2);
-        assertThat(toFirst.attempt().parts()).extracting(Part::share).containsExactly(yard.id(), scene.gate.id());
-        assertThat(toSecond.attempt().parts()).extracting(Part::share).containsExactly(berth.id());
+        assertThat(toFirst.attempt().parts())
+                .extracting(Part::share, Part::isEmpty)
+                .containsExactly(tuple(yard.id(), false), tuple(berth.id(), true), tuple(scene.gate.id(), false));
+        assertThat(toSecond.attempt().parts())
+                .extracting(Part::share, Part::isEmpty)
+                .containsExactly(tuple(yard.id(), true), tuple(berth.id(), false), tuple(scene.gate.id(), true));
         assertThat(toFirst.attempt().rank())
                 .isEqualTo(toSecond.attempt().rank())
                 .isEqualTo(scene.clock.now());

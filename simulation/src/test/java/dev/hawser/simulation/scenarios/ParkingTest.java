@@ -41,6 +41,23 @@ class ParkingTest {
     }
 
     @Test
+    void aShareThatHasTheCommitDoesNotJoinAViewThatHasItInDoubt() {
+        Runnable mend = story.loseBallotsTo("share0");
+        story.startAppending(sender, lists);
+        story.passMillis(2_500);
+        assertThatThrownBy(() -> story.length(bystander, lists.get(0))).isInstanceOf(InDoubtException.class);
+
+        var opening = bystander.open(List.of("share1"));
+        story.passMillis(1_000);
+        assertThat(opening).isNotDone();
+
+        mend.run();
+        story.await(opening);
+        assertThat(lists).allMatch(list -> story.length(bystander, list) == 1);
+        story.recoverAndJudge(sender, bystander);
+    }
+
+    @Test
     void aNewLeaderDoesNotBeginTheWaitForParkingAgain() {
         Runnable mend = story.loseBallotsOf("share1");
         story.startAppending(sender, lists);

@@ -133,6 +133,16 @@ final class Scenario {
                         Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.Relay.class::isInstance));
     }
 
+    /** Loses the votes that the share's group is sent, by any way, so that only the others can decide. */
+    Runnable loseBallotsTo(String share) {
+        int group = stage.groupOf(share);
+        return cluster.meshes()
+                .tap((from, to, parcel) -> to.number() != group
+                        || Wiretap.unpack(to, parcel).stream()
+                                .noneMatch(message ->
+                                        message instanceof ToGroup.Ballot || message instanceof ToGroup.Detour));
+    }
+
     <T> T await(CompletableFuture<T> future) {
         return cluster.await(future, Stage.RECOVERY_MICROS, "the story goes on");
     }

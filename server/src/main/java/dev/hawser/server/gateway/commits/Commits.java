@@ -135,7 +135,24 @@ public final class Commits {
             int group = Objects.requireNonNull(caller.share(part.share())).group();
             partsByGroup.computeIfAbsent(group, unused -> new ArrayList<>(2)).add(part);
         }
+        if (partsByGroup.size() > 1) {
+            partsByGroup.replaceAll((group, own) -> withMentions(caller, attempt, group));
+        }
         return partsByGroup;
+    }
+
+    /** Returns the group's parts, and a mention of each share that is written elsewhere, for its doubts to name. */
+    private static List<Part> withMentions(Caller caller, Attempt attempt, int group) {
+        List<Part> parts = new ArrayList<>(attempt.parts().size());
+        for (Part part : attempt.parts()) {
+            boolean isOwn = Objects.requireNonNull(caller.share(part.share())).group() == group;
+            if (isOwn && !part.isEmpty()) {
+                parts.add(part);
+            } else if (!part.writes().isEmpty()) {
+                parts.add(Part.mentionOf(part.share()));
+            }
+        }
+        return parts;
     }
 
     private @Nullable Problem whyNotNow(Committer from, Attempt attempt, Set<Integer> groups) {

@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.OrderedMap;
 import dev.hawser.kernel.keys.Prefetch;
 import dev.hawser.kernel.keys.Span;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Applier {
     /** Few enough that all they touch stays in the cache until it is used. */
     private static final int COMMANDS_PER_PREFETCH = 32;
+
+    private static final int MAX_DOUBT_BYTES = Attempt.MAX_BYTES / 2;
 
     private final GroupState state;
     private final Validator validator;
@@ -169,15 +172,23 @@ public final class Applier {
         // The doubt starts at the proposal, the lowest time at which another group could show the commit.
         state.last = Math.max(state.last, prepared.proposal());
         Attempt attempt = prepared.attempt();
+        List<Integer> otherShares =
+                attempt.parts().stream().filter(Part::isEmpty).map(Part::share).toList();
         publish(attempt, prepared.proposal(), (part, entry) -> {
-            List<Span> spans = part.writes().stream()
-                    .map(write -> Claim.of(part.share(), write, prepared.proposal() - 1)
-                            .span())
-                    .distinct()
-                    .toList();
-            entry.apply(new Change.Put(Doubt.keyOf(id.id(), id.number()), new Doubt(id.id(), spans).toObject()));
+            var doubt = new Doubt(id.id(), spansWritten(part, prepared.proposal()), otherShares);
+            entry.apply(new Change.Put(Doubt.keyOf(id.id(), id.number()), doubt.toObject()));
         });
         prepared.park();
+    }
+
+    /** Lists what the part writes, or the whole share if that list would be too large for one object. */
+    private static List<Span> spansWritten(Part part, long proposal) {
+        List<Span> spans = part.writes().stream()
+                .map(write -> Claim.of(part.share(), write, proposal - 1).span())
+                .distinct()
+                .toList();
+        int bytes = new ByteWriter().writeList(spans, Span::write).size();
+        return bytes <= MAX_DOUBT_BYTES ? spans : List.of(KeyRange.ORDINARY);
     }
 
     private static void makeWrites(Attempt attempt, Part part, long commitTime, EntryWriter entry) {

@@ -19,6 +19,7 @@ public final class GroupState {
     final Undecided undecided = new Undecided();
     final Ledger ledger = new Ledger();
     final long bornAfter;
+    private final ShareObjects neverWritten = new ShareObjects();
     long index;
     long last;
     int highestPartner;
@@ -59,8 +60,7 @@ public final class GroupState {
 
     /** Returns a share's objects. A share that was never written is empty, and takes no room. */
     public ShareObjects share(int id) {
-        ShareObjects share = shares.get(id);
-        return share == null ? new ShareObjects() : share;
+        return shares.getOrDefault(id, neverWritten);
     }
 
     public Collection<ShareObjects> shares() {
