@@ -15,6 +15,7 @@ import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
@@ -143,6 +144,11 @@ public final class Server {
     /** Returns the directory as this server sees it, for whoever embeds a server and has no gateway to ask. */
     public Catalog catalog() {
         return catalog;
+    }
+
+    /** Returns the cluster's secret, or null while this server has no copy of the directory. Any thread may ask. */
+    public @Nullable Secret secret() {
+        return catalog.secret();
     }
 
     /** Returns the loops that serve sessions; none if this server is no gateway. */

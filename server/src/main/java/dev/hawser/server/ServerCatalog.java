@@ -11,6 +11,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Origin;
 import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.directory.group.ShareFinder;
@@ -67,6 +68,12 @@ final class ServerCatalog implements Catalog {
     public long startTime() {
         Directory directory = control.copy().latest();
         return directory == null ? 0 : directory.origin().startTime();
+    }
+
+    @Nullable
+    Secret secret() {
+        Directory directory = control.copy().latest();
+        return directory == null ? null : directory.secret();
     }
 
     @Override

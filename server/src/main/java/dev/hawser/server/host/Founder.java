@@ -4,6 +4,7 @@ import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.Server;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
 import java.io.IOException;
@@ -32,7 +33,7 @@ public final class Founder {
         members.put(config.id(), config.member());
         try {
             long cluster = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-            var founding = new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore);
+            var founding = new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore, Secret.random());
             try (FileDisk disk = FileDisk.lock(config.data())) {
                 Server.found(disk, founding);
             }

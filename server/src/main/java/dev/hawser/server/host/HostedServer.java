@@ -21,6 +21,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import dev.hawser.server.directory.Secret;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,11 +66,14 @@ public final class HostedServer {
             throws IOException {
         SecurityConfig security = config.security();
         ServerTls tls = security == null ? null : keep(opened, new ServerTls(security));
+        var started = new CompletableFuture<Server>();
+        Supplier<@Nullable Secret> secret = () -> started.isDone() ? started.join().secret() : null;
         Authenticator authenticator =
-                security == null ? Authenticator.ALLOW_ALL : keep(opened, new JwtAuthenticator(security));
+                security == null ? Authenticator.ALLOW_ALL : keep(opened, new JwtAuthenticator(security, secret));
         FileDisk disk = keep(opened, FileDisk.lock(config.data()));
         RealWorld world = keep(opened, new RealWorld(config, disk, tls, onFailure));
         Server server = Server.start(settings(config), world, authenticator);
+        started.complete(server);
         keep(opened, () -> await(server.halt()));
 
         var lanes = new Lanes(server.lanes().stream().map(NettyLoop.class::cast).toList(), server::accept);

@@ -13,6 +13,8 @@ import dev.hawser.kernel.wire.ToGateway.Renew;
 import dev.hawser.kernel.wire.ToGateway.Submit;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Failed;
+import dev.hawser.kernel.wire.ToProcess.Resolution;
+import dev.hawser.kernel.wire.ToProcess.Resolved;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
@@ -89,6 +91,17 @@ class AccessTest {
 
         scene.processAs(token(9, new Grant(Right.ADMIN, "*"))).say(new ToGateway.Resolve(1, foreign));
         assertThat(scene.first.take(ToGroup.Fence.class)).hasSize(1);
+    }
+
+    @Test
+    void anIdFromBeforeARestoreHasExpiredWhateverItsOwner() {
+        TxId old = scene.newId(CLERK + 1);
+        scene.catalog.startTime = old.birth() + 1;
+
+        clerk.say(new ToGateway.Resolve(1, old));
+
+        assertThat(clerk.takeOne(Resolved.class).resolution()).isEqualTo(Resolution.EXPIRED);
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
     }
 
     @Test

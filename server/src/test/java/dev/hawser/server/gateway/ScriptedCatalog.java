@@ -21,6 +21,8 @@ final class ScriptedCatalog implements Catalog {
     /** How many groups a fence finds, which can be more than this server's copy has. */
     int groupsAtFence;
 
+    long startTime;
+
     ScriptedCatalog(int groupCount) {
         this.groupCount = groupCount;
         this.groupsAtFence = groupCount;
@@ -44,7 +46,7 @@ final class ScriptedCatalog implements Catalog {
 
     @Override
     public long startTime() {
-        return 0;
+        return startTime;
     }
 
     @Override

@@ -32,13 +32,13 @@ class ReusedIdTest {
 
     @Test
     void twoTransactionsOfOneIdDoNotWaitForEachOtherForEver() {
-        Runnable mend = story.loseBallotsOf("share1");
+        List<Runnable> mends = story.shares.stream().map(story::loseBallotsTo).toList();
         var unusedFirst = count(first, "share0", "share1");
         story.passMillis(50);
         var unusedSecond = count(second, "share0", "share1", "share2");
         story.passMillis(500);
 
-        mend.run();
+        mends.forEach(Runnable::run);
         story.passMillis(5_000);
 
         assertThat(counts()).startsWith(1L, 1L);

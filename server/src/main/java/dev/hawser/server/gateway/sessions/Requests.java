@@ -109,7 +109,13 @@ final class Requests {
     private void resolve(Resolve resolve, int bytes) {
         // A birth from the future is left to the directory, which waits: this server may only be late to hear the time.
         Identity identity = caller.identity();
-        Problem forbidden = resolve.id().owner() == identity.owner() || identity.isAdmin()
+        boolean mayFence = resolve.id().owner() == identity.owner() || identity.isAdmin();
+        if (!mayFence && resolve.id().birth() < services.catalog().startTime()) {
+            // The id is from the cluster that was backed up, where the same identity had another number.
+            caller.send(new ToProcess.Resolved(resolve.request(), ToProcess.Resolution.EXPIRED, 0));
+            return;
+        }
+        Problem forbidden = mayFence
                 ? null
                 : new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
         Problem problem = forbidden != null || origins.admit(resolve.id()) ? forbidden : Origins.TOO_MANY;

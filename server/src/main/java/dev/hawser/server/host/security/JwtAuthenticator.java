@@ -10,6 +10,9 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.hawser.kernel.wire.Problem;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.host.config.SecurityConfig;
@@ -42,7 +45,11 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
             new ArrayBlockingQueue<>(MAX_WAITING),
             new DefaultThreadFactory("hawser-tokens", true));
 
-    public JwtAuthenticator(SecurityConfig config) {
+    private final Supplier<@Nullable Secret> clusterSecret;
+
+    /** The supplier gives null until the server has joined its cluster. */
+    public JwtAuthenticator(SecurityConfig config, Supplier<@Nullable Secret> clusterSecret) {
+        this.clusterSecret = clusterSecret;
         processor.setJWSKeySelector(TokenKeys.at(config.tokenKeys()));
         processor.setJWSTypeVerifier(
                 new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
@@ -70,9 +77,14 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     }
 
     private void check(String token, Answer answer) {
+        Secret secret = clusterSecret.get();
+        if (secret == null) {
+            answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway has not joined its cluster yet."));
+            return;
+        }
         Identity identity;
         try {
-            identity = TokenClaims.identity(processor.process(token, null), Instant.now());
+            identity = TokenClaims.identity(processor.process(token, null), Instant.now(), secret);
         } catch (KeySourceException unreachable) {
             if (!keysMissing.getAndSet(true)) {
                 LOG.warn("Cannot get the keys that tokens are checked with: {}", unreachable.getMessage());

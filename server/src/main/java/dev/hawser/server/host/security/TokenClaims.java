@@ -2,6 +2,7 @@ package dev.hawser.server.host.security;
 
 import com.nimbusds.jwt.JWTClaimsSet;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -33,7 +34,7 @@ public final class TokenClaims {
     }
 
     /** Reads the claims of a token whose signature, audience and issuer have been checked. */
-    static Identity identity(JWTClaimsSet claims, Instant now) throws ParseException {
+    static Identity identity(JWTClaimsSet claims, Instant now, Secret secret) throws ParseException {
         long validForMicros =
                 Micros.of(Duration.between(now, claims.getExpirationTime().toInstant()));
         if (validForMicros <= 0) {
@@ -46,17 +47,8 @@ public final class TokenClaims {
         }
         return new Identity(
                 subject,
-                owner(subject),
+                secret.ownerOf(subject),
                 validForMicros,
                 grants.stream().map(TokenClaims::parseGrant).toList());
-    }
-
-    private static int owner(String subject) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(subject.getBytes(StandardCharsets.UTF_8));
-            return ByteBuffer.wrap(digest).getInt() >>> 1;
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new AssertionError("every JVM has SHA-256", impossible);
-        }
     }
 }

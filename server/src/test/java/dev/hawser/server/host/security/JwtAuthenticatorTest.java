@@ -20,6 +20,8 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import org.jspecify.annotations.Nullable;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -46,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 class JwtAuthenticatorTest {
     private final ECKey key = newKey();
     private final Path keyFile;
+    private volatile @Nullable Secret secret = new Secret(1, 2);
     private JwtAuthenticator authenticator;
 
     JwtAuthenticatorTest(@TempDir Path folder) throws IOException, JOSEException {
@@ -69,6 +72,17 @@ class JwtAuthenticatorTest {
                 .isEqualTo(crane.owner());
         assertThat(((Identity) check(sign(claims().subject("truck"), key))).owner())
                 .isNotEqualTo(crane.owner());
+    }
+
+    @Test
+    void anOwnerCannotBeWorkedOutFromTheSubjectAlone() throws Exception {
+        String token = sign(claims(), key);
+        int owner = ((Identity) check(token)).owner();
+
+        secret = new Secret(1, 3);
+        assertThat(((Identity) check(token)).owner()).isNotEqualTo(owner);
+        secret = null;
+        assertThat(check(token)).isEqualTo(Problem.Code.TRY_ELSEWHERE);
     }
 
     @Test
@@ -151,9 +165,9 @@ class JwtAuthenticatorTest {
         return result.join();
     }
 
-    private static JwtAuthenticator authenticator(URI keys) {
+    private JwtAuthenticator authenticator(URI keys) {
         Path unused = Path.of("");
-        return new JwtAuthenticator(new SecurityConfig(unused, unused, unused, keys, "port", "hawser"));
+        return new JwtAuthenticator(new SecurityConfig(unused, unused, unused, keys, "port", "hawser"), () -> secret);
     }
 
     private static JWTClaimsSet.Builder claims() {
