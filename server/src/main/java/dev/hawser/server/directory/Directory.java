@@ -29,7 +29,9 @@ public record Directory(long cluster, Secret secret, long version, Origin origin
     }
 
     Directory with(Shares next) {
-        return next.count() == shares.count() ? this : new Directory(cluster, secret, version + 1, origin, layout, next);
+        return next.count() == shares.count()
+                ? this
+                : new Directory(cluster, secret, version + 1, origin, layout, next);
     }
 
     /** Encodes this version for someone who has its first shares. */

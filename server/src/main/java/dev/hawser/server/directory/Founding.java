@@ -11,7 +11,8 @@ import java.util.List;
  * @param groups how many groups hold shares, or 0 for the default
  * @param forRestore whether the cluster serves nothing until a backup has been restored into it
  */
-public record Founding(long cluster, List<Member> members, int replicas, int groups, boolean forRestore, Secret secret) {
+public record Founding(
+        long cluster, List<Member> members, int replicas, int groups, boolean forRestore, Secret secret) {
     private static final int FEWEST_DEFAULT_GROUPS = 6;
     private static final int DEFAULT_GROUPS_PER_STORE = 2;
 

@@ -23,11 +23,14 @@ public record Secret(long high, long low) {
 
     /** Returns the number that the ids of a token's subject carry. Nobody can search for a subject with another's. */
     public int ownerOf(String subject) {
-        byte[] key = ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
+        byte[] key =
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(new SecretKeySpec(key, ALGORITHM));
-            return ByteBuffer.wrap(mac.doFinal(subject.getBytes(StandardCharsets.UTF_8))).getInt() >>> 1;
+            return ByteBuffer.wrap(mac.doFinal(subject.getBytes(StandardCharsets.UTF_8)))
+                            .getInt()
+                    >>> 1;
         } catch (GeneralSecurityException impossible) {
             throw new AssertionError("every JVM has " + ALGORITHM, impossible);
         }

@@ -33,7 +33,8 @@ public final class Founder {
         members.put(config.id(), config.member());
         try {
             long cluster = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-            var founding = new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore, Secret.random());
+            var founding =
+                    new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore, Secret.random());
             try (FileDisk disk = FileDisk.lock(config.data())) {
                 Server.found(disk, founding);
             }

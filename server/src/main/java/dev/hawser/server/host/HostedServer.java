@@ -4,6 +4,7 @@ import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.config.ServerConfig;
@@ -23,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import dev.hawser.server.directory.Secret;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +67,8 @@ public final class HostedServer {
         SecurityConfig security = config.security();
         ServerTls tls = security == null ? null : keep(opened, new ServerTls(security));
         var started = new CompletableFuture<Server>();
-        Supplier<@Nullable Secret> secret = () -> started.isDone() ? started.join().secret() : null;
+        Supplier<@Nullable Secret> secret =
+                () -> started.isDone() ? started.join().secret() : null;
         Authenticator authenticator =
                 security == null ? Authenticator.ALLOW_ALL : keep(opened, new JwtAuthenticator(security, secret));
         FileDisk disk = keep(opened, FileDisk.lock(config.data()));
