@@ -111,7 +111,7 @@ final class Audit {
     private static ClusterPlan plan(int servers, int replicas, boolean secured, Network network) {
         ClusterPlan plan = ClusterPlan.servers(servers)
                 .replicas(replicas)
-                .groups(Step.SHARES - 1)
+                .groups(ServerFaults.FIRST_GROUPS)
                 .setting("threads.store", "2")
                 .setting("threads.gateway", "1")
                 .jvmOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Faults of a local cluster whose servers all have proxies between them. Each ends with the cluster whole. */
 public final class ServerFaults {
-    public enum Kind {
+    /** One fewer than the shares, so that two of them have a group in common. */
+public static final int FIRST_GROUPS = 5;
+
+public enum Kind {
         KILL,
         FREEZE,
         CUT,
@@ -35,8 +38,9 @@ public final class ServerFaults {
         OLD_DISK,
         POWER_CUT,
         POWER_CUT_AND_OLD_DISK,
-        ROLLING_RESTART
-    }
+        ROLLING_RESTART,
+DRAIN,
+GROW }
 
     private final LocalCluster cluster;
     private final Network network;
@@ -46,6 +50,7 @@ public final class ServerFaults {
     private final Duration patience;
     private final List<ServerProcess> servers;
     private final int minority;
+private int groups = FIRST_GROUPS;
 
     public ServerFaults(
             LocalCluster cluster,
@@ -115,7 +120,13 @@ public final class ServerFaults {
                     rest.subList(0, minority + 1).forEach(ServerProcess::start);
                     diary.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleep(7000));
                 });
-            case ROLLING_RESTART ->
+            case DRAIN -> diary.during(Condition.PLANNED_CHANGE, name, () -> {
+String server = "{\"server\": " + servers.get(0).id() + "}";
+order("drain", server);
+order("undrain", server);
+});
+case GROW -> diary.during(Condition.PLANNED_CHANGE, name, () -> order("grow", "{\"groups\": " + ++groups + "}"));
+case ROLLING_RESTART ->
                 diary.during(Condition.PLANNED_CHANGE, name, () -> {
                     for (ServerProcess server : servers) {
                         server.stop();
@@ -136,8 +147,7 @@ public final class ServerFaults {
             ServerProcess fresh = cluster.addServer();
             servers.add(fresh);
             fresh.awaitReady();
-            expect(name, () -> admin("remove", "{\"server\": " + dead.id() + "}") != null);
-            expect(name + " settles", this::isSettled);
+            order("remove", "{\"server\": " + dead.id() + "}");
         });
         // Only if the newcomer really took the dead one's place does the cluster survive another loss.
         diary.during(Condition.ONE_SERVER_LOST, "KILL after " + name, () -> {
@@ -214,7 +224,13 @@ public final class ServerFaults {
         }
     }
 
-    private boolean isSettled() {
+    private void order(String command, String arguments) {
+expect(command + " " + arguments, () -> admin(command, arguments) != null);
+Waits.sleep(2000);
+expect("settling after " + command, this::isSettled);
+}
+
+private boolean isSettled() {
         String status = admin("status", "{}");
         return status != null && status.replaceAll("\\s", "").contains("\"settled\":true");
     }

@@ -63,8 +63,7 @@ public enum Promise {
             "kills, freezes, cuts, a server replaced; default deadline",
             "transactions"),
     PLANNED_CHANGE(
-            "A rolling restart fails no transaction",
-            "as the documents prescribe it; default deadline",
+            "A planned change fails no transaction", "rolling restarts, drains, new groups; default deadline",
             "transactions"),
     RECOVERS("Clients resume by themselves", "after the last fault each must commit again", "processes"),
     OPERATIONS("The cluster mends as documented", "after each fault all servers must get ready", "waits"),

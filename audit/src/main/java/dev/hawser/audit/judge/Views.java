@@ -48,8 +48,7 @@ final class Views {
     private static void checkFreshness(History history, Verdict verdict) {
         List<Highest> confirmed = IntStream.range(0, Step.SHARES)
                 .mapToObj(share -> new Highest(history.commits.stream()
-                        .filter(work -> work.lastRun().steps().stream()
-                                .anyMatch(step -> step.writes() && step.share() == share))
+                        .filter(work -> work.writesIn(share))
                         .map(work -> Map.entry(work.confirmedNanos(), work.time()))))
                 .toList();
         for (Event.Viewed view : history.views) {
