@@ -20,6 +20,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
+| [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
+| [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |

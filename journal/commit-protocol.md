@@ -37,7 +37,7 @@ We chose the last. One log for everything is the same code with `--groups 1`, an
 for the decision to be logged.
 
 **One batch in flight.** The Raft library does not pipeline, so a second batch would only wait inside it with a stale
-clock. Batches size themselves to the load and need no timer.
+clock. Batches size themselves to the load and need no timer. One exception came later: see [hot-handoff.md](hot-handoff.md).
 
 **Marks make attempts wait, briefly, instead of losing.** An attempt whose reads are still good, and that only meets a
 mark, gets no vote, and the leader tries it again after the next batch: for up to 50 ms in one group, and 10 ms across
