@@ -108,10 +108,11 @@ public final class BenchCommand implements Callable<Integer> {
         Plan plan = plan();
         PrintWriter out = commandLine().getOut();
         var log = new ProgressLog(out, warmupSeconds);
-        var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
         if (remote.addresses == null) {
             log.onNews("Starting a local cluster");
-            try (LocalCluster cluster = local.start()) {
+            var heaps = new WarmHeaps(plan.workload(), local.processes());
+            var settings = new PartSettings(remote.index(), seed, jvms, heaps.forDrivers(jvmOptions));
+            try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(plan, settings, Access.to(cluster), cluster.servers(), log);
                 return report.publish(List.of(part.run()), out);
             }
@@ -122,6 +123,7 @@ public final class BenchCommand implements Callable<Integer> {
                 return 0;
             }
         }
+        var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
         PartResult result = new Part(plan, settings, remote.access(), List.of(), log).run();
         return plan.parts() == 1 && remote.result == null ? report.publish(List.of(result), out) : save(result, log);
     }

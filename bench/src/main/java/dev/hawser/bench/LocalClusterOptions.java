@@ -39,9 +39,14 @@ final class LocalClusterOptions {
             description = "Put the servers' data and logs here, and keep them.")
     private @Nullable Path folder;
 
-    LocalCluster start() {
-        ClusterPlan plan =
-                ClusterPlan.servers(servers).gateways(gateways).jvmOptions(jvmOptions.toArray(String[]::new));
+    int processes() {
+        return servers + gateways;
+    }
+
+    LocalCluster start(WarmHeaps heaps) {
+        ClusterPlan plan = ClusterPlan.servers(servers)
+                .gateways(gateways)
+                .jvmOptions(heaps.forServers(jvmOptions).toArray(String[]::new));
         if (replicas != null) {
             plan.replicas(replicas);
         }

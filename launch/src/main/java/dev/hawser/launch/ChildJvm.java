@@ -103,7 +103,7 @@ public final class ChildJvm {
             command.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
         }
         command.add(JDK.tool("java").toString());
-        if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+        if (jvmOptions.stream().noneMatch(Jdk::namesCollector)) {
             command.addAll(JDK.collectorOptions());
         }
         command.addAll(JDK.commonOptions());

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** An installed JDK. The {@code hawser} script chooses and sets one up by the same rules. */
 public record Jdk(Path home, int version) {
     private static final Pattern VERSION = Pattern.compile("^JAVA_VERSION=\"(\\d+)", Pattern.MULTILINE);
+    private static final Path HUGE_PAGES_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
     /** Returns the JDK in {@code HAWSER_JAVA_HOME}, or else the newest in the usual places. */
     public static Jdk newest() {
@@ -42,6 +43,29 @@ public record Jdk(Path home, int version) {
         return version < 23 ? List.of("-XX:+UseZGC", "-XX:+ZGenerational") : List.of("-XX:+UseZGC");
     }
 
+    /**
+     * Returns options that claim the whole heap at the start, in huge pages, or none if that cannot be had here. ZGC keeps
+     * its heap in shared memory, for which Linux mostly has huge pages off. Oracle's builds lack Shenandoah.
+     */
+    public List<String> warmHeapOptions() {
+        boolean hasShenandoah = version >= 25 && !read(home.resolve("release")).contains("Oracle");
+        String hugePages = read(HUGE_PAGES_SETTING);
+        if (!hasShenandoah || hugePages.isEmpty() || hugePages.contains("[never]")) {
+            return List.of();
+        }
+        return List.of(
+                "-XX:+UseShenandoahGC",
+                "-XX:ShenandoahGCMode=generational",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+UseTransparentHugePages",
+                "-XX:InitialRAMPercentage=100",
+                "-XX:+AlwaysPreTouch");
+    }
+
+    public static boolean namesCollector(String option) {
+        return option.matches("-XX:\\+Use\\w+GC");
+    }
+
     List<String> commonOptions() {
         var options =
                 new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-Dio.netty.leakDetection.level=disabled"));
@@ -54,13 +78,18 @@ public record Jdk(Path home, int version) {
     }
 
     private static Optional<Jdk> at(Path home) {
+        var version = VERSION.matcher(read(home.resolve("release")));
+        return version.find() && Files.isExecutable(home.resolve("bin/java"))
+                ? Optional.of(new Jdk(home, Integer.parseInt(version.group(1))))
+                : Optional.empty();
+    }
+
+    /** Returns a file's text, which is empty if it cannot be read. */
+    private static String read(Path file) {
         try {
-            var version = VERSION.matcher(Files.readString(home.resolve("release")));
-            return version.find() && Files.isExecutable(home.resolve("bin/java"))
-                    ? Optional.of(new Jdk(home, Integer.parseInt(version.group(1))))
-                    : Optional.empty();
-        } catch (IOException notAJdk) {
-            return Optional.empty();
+            return Files.readString(file);
+        } catch (IOException missing) {
+            return "";
         }
     }
 

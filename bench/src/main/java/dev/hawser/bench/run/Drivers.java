@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
 /** The drivers of one part, which take each step together. */
 final class Drivers implements AutoCloseable {
     private static final int PROCESSES_PER_JVM = 50;
-    private static final int CORES_PER_JVM = 4;
+
+    /** Each JVM compiles the same code anew, just as the load sets in. */
+    private static final int CORES_PER_JVM = 16;
+
     private static final int MAX_THREADS_PER_JVM = 8;
 
     private final List<DriverProcess> all = new ArrayList<>();

@@ -1,0 +1,55 @@
+package dev.hawser.bench;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.hawser.bench.workload.Workload;
+import dev.hawser.launch.Jdk;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * JVM options for a large run on one machine: heaps of a fixed size, in huge pages that are touched beforehand. With
+ * heaps that grow, the page faults of so many JVMs starve the run. See {@code journal/collector.md}.
+ */
+final class WarmHeaps {
+    private static final int LEAST_CONTAINERS = 100_000;
+    private static final int SERVER_BASE_MIB = 2048;
+    private static final int SERVER_KIB_PER_CONTAINER = 6;
+
+    private final long serverMib;
+    private final List<String> options;
+
+    WarmHeaps(Workload workload, int servers) {
+        serverMib = SERVER_BASE_MIB + (long) workload.containers() * SERVER_KIB_PER_CONTAINER / 1024;
+        long copies = IntStream.range(0, workload.processes())
+                .mapToLong(process -> workload.sharesOf(process).size())
+                .sum();
+        long neededMib = servers * serverMib + copies * workload.heapMibPerShare();
+        boolean suitable = workload.containers() >= LEAST_CONTAINERS && neededMib <= machineMib() * 3 / 4;
+        options = suitable ? Jdk.newest().warmHeapOptions() : List.of();
+    }
+
+    List<String> forServers(List<String> given) {
+        return appliesBeside(given) ? join(join(options, List.of("-Xmx" + serverMib + "m")), given) : given;
+    }
+
+    List<String> forDrivers(List<String> given) {
+        return appliesBeside(given) ? join(options, given) : given;
+    }
+
+    /** Whoever names a collector gets only what they ask for. */
+    private boolean appliesBeside(List<String> given) {
+        return !options.isEmpty() && given.stream().noneMatch(Jdk::namesCollector);
+    }
+
+    private static List<String> join(List<String> first, List<String> second) {
+        List<String> joined = new ArrayList<>(first);
+        joined.addAll(second);
+        return joined;
+    }
+
+    private static long machineMib() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    }
+}
