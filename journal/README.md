@@ -28,4 +28,5 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
 | [torture](torture.md) | What did faults against real processes find? |
+| [audit](audit.md) | How can the promises be checked without knowing the implementation? |
 | [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |

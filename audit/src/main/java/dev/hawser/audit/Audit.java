@@ -9,7 +9,6 @@ import dev.hawser.audit.fault.Diary;
 import dev.hawser.audit.fault.Network;
 import dev.hawser.audit.fault.ServerFaults;
 import dev.hawser.audit.record.Recorder;
-import dev.hawser.audit.record.Step;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;

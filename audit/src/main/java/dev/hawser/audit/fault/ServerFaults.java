@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Faults of a local cluster whose servers all have proxies between them. Each ends with the cluster whole. */
 public final class ServerFaults {
     /** One fewer than the shares, so that two of them have a group in common. */
-public static final int FIRST_GROUPS = 5;
+    public static final int FIRST_GROUPS = 5;
 
-public enum Kind {
+    public enum Kind {
         KILL,
         FREEZE,
         CUT,
@@ -39,8 +39,9 @@ public enum Kind {
         POWER_CUT,
         POWER_CUT_AND_OLD_DISK,
         ROLLING_RESTART,
-DRAIN,
-GROW }
+        DRAIN,
+        GROW
+    }
 
     private final LocalCluster cluster;
     private final Network network;
@@ -50,7 +51,7 @@ GROW }
     private final Duration patience;
     private final List<ServerProcess> servers;
     private final int minority;
-private int groups = FIRST_GROUPS;
+    private int groups = FIRST_GROUPS;
 
     public ServerFaults(
             LocalCluster cluster,
@@ -120,13 +121,15 @@ private int groups = FIRST_GROUPS;
                     rest.subList(0, minority + 1).forEach(ServerProcess::start);
                     diary.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleep(7000));
                 });
-            case DRAIN -> diary.during(Condition.PLANNED_CHANGE, name, () -> {
-String server = "{\"server\": " + servers.get(0).id() + "}";
-order("drain", server);
-order("undrain", server);
-});
-case GROW -> diary.during(Condition.PLANNED_CHANGE, name, () -> order("grow", "{\"groups\": " + ++groups + "}"));
-case ROLLING_RESTART ->
+            case DRAIN ->
+                diary.during(Condition.PLANNED_CHANGE, name, () -> {
+                    String server = "{\"server\": " + servers.get(0).id() + "}";
+                    order("drain", server);
+                    order("undrain", server);
+                });
+            case GROW ->
+                diary.during(Condition.PLANNED_CHANGE, name, () -> order("grow", "{\"groups\": " + ++groups + "}"));
+            case ROLLING_RESTART ->
                 diary.during(Condition.PLANNED_CHANGE, name, () -> {
                     for (ServerProcess server : servers) {
                         server.stop();
@@ -225,12 +228,12 @@ case ROLLING_RESTART ->
     }
 
     private void order(String command, String arguments) {
-expect(command + " " + arguments, () -> admin(command, arguments) != null);
-Waits.sleep(2000);
-expect("settling after " + command, this::isSettled);
-}
+        expect(command + " " + arguments, () -> admin(command, arguments) != null);
+        Waits.sleep(2000);
+        expect("settling after " + command, this::isSettled);
+    }
 
-private boolean isSettled() {
+    private boolean isSettled() {
         String status = admin("status", "{}");
         return status != null && status.replaceAll("\\s", "").contains("\"settled\":true");
     }

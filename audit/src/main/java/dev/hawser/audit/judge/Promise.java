@@ -63,7 +63,8 @@ public enum Promise {
             "kills, freezes, cuts, a server replaced; default deadline",
             "transactions"),
     PLANNED_CHANGE(
-            "A planned change fails no transaction", "rolling restarts, drains, new groups; default deadline",
+            "A planned change fails no transaction",
+            "rolling restarts, drains, new groups; default deadline",
             "transactions"),
     RECOVERS("Clients resume by themselves", "after the last fault each must commit again", "processes"),
     OPERATIONS("The cluster mends as documented", "after each fault all servers must get ready", "waits"),

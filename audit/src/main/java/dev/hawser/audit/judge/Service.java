@@ -1,9 +1,9 @@
 package dev.hawser.audit.judge;
 
 import dev.hawser.audit.record.Event;
-import dev.hawser.audit.record.Step;
 import dev.hawser.audit.record.Event.Condition;
 import dev.hawser.audit.record.Event.Result;
+import dev.hawser.audit.record.Step;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +110,14 @@ final class Service {
         List<String> gaps = new ArrayList<>();
         for (Event.Span span : history.spans) {
             if (span.condition() == Condition.ONE_SERVER_LOST || span.condition() == Condition.PLANNED_CHANGE) {
-                gaps.add(String.format("%s %.1f s", span.target().replaceAll(" .*", ""), IntStream.range(0, Step.SHARES).mapToLong(share -> longestGapNanos(span, share)).max().orElse(0) / 1e9));
+                gaps.add(String.format(
+                        "%s %.1f s",
+                        span.target().replaceAll(" .*", ""),
+                        IntStream.range(0, Step.SHARES)
+                                        .mapToLong(share -> longestGapNanos(span, share))
+                                        .max()
+                                        .orElse(0)
+                                / 1e9));
             }
         }
         verdict.note("Longest time that a share went without a commit: " + gaps);
@@ -125,7 +132,9 @@ final class Service {
 
     private long longestGapNanos(Event.Span span, int share) {
         long[] moments = LongStream.concat(
-                        history.commits.stream().filter(work -> work.writesIn(share)).mapToLong(Work::confirmedNanos),
+                        history.commits.stream()
+                                .filter(work -> work.writesIn(share))
+                                .mapToLong(Work::confirmedNanos),
                         LongStream.of(span.fromNanos(), span.toNanos()))
                 .filter(nanos -> nanos >= span.fromNanos() && nanos <= span.toNanos())
                 .sorted()

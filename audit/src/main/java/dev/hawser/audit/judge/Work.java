@@ -69,9 +69,11 @@ final class Work {
         return !runs.isEmpty() && lastRun().steps().stream().anyMatch(Step::writes);
     }
 
-    boolean writesIn(int share) { return lastRun().steps().stream().anyMatch(step -> step.writes() && step.share() == share); }
+    boolean writesIn(int share) {
+        return lastRun().steps().stream().anyMatch(step -> step.writes() && step.share() == share);
+    }
 
-boolean isWithin(Event.Span span) {
+    boolean isWithin(Event.Span span) {
         return began.nanos() > span.fromNanos() && endNanos() < span.toNanos();
     }
 
