@@ -27,6 +27,11 @@ Lowering the lane's 400 ms was not built: it sees neither the hub nor the frames
 | **C: that, and giving up stale calls early** | 5,031 | 73% | 4.0 s | 508 | 0 | 0.9 s |
 | C again | 2,217 (understated) | 162% | 4.0 s | 151 | 0 | 0.8 s |
 | C, `--rate 2` | 5,207 | 97% | see below | 617 | 0 | 0.7 s |
+| C, after 30 s of warm-up on all twelve cores | 7,889 | 80% | 9.0 s | 5,075 | 0 | 0.5 s |
+
+**The target of 90% is not shown.** The last run held about 90% for five seconds and then sank to 53%, while commits came to need 1.5 attempts. The likely cause is
+that a call which waits for a turn frees its room in the window, so new work keeps running into a growing convoy of turns. The next thing to try is to count
+such calls against up to half of the window.
 
 With `--rate 2` the usual load is 77% of the capacity. The median was normal 6 s after the overload, but a few hot transactions a second were still refused,
 so the run never had three normal seconds.
@@ -45,6 +50,9 @@ What went wrong on the way:
 A limit on a queue's length or wait cannot tell overload from a caller that keeps 4,000 transactions in flight, or from a stall. The difference is that only in
 overload does the number *in progress* keep growing after waits have become long. `Backlog` refuses on that. The same rule guards each key's line and each share's
 turns (`Crowds`), and calls that wait there take no room in the window, so a hot key costs only its own callers.
+
+`moves --writers 4096` was refused nothing. It made 14,112 commits a second with the window and 10,151 without, and at scale 0.25, 5,336 against 6,484. These are single
+runs of 10 s, and other changes lay between the two builds. In all four, some transactions on the hottest keys ran into their deadline.
 
 The lane no longer refuses reruns, and no longer counts the votes that one stall held up as slow.
 
