@@ -42,7 +42,7 @@ at the 300 ms deadline that a third of all transactions are given.
 ## Can it fail?
 
 We planted one bug: a new leader counts a no against each prepared attempt that it inherits. A 90 s run (seed 21) found 460 anomalies, among them
-lost commits, torn views and a cycle. Of the six steps at which `KilledMidCommitTest` kills a leader, it failed at *replicated but no vote sent*.
+lost commits, torn views and a cycle. Of the six steps at which `LeaderKilledTest` kills a leader, it failed at *replicated but no vote sent*.
 At the later steps the commit is already decided elsewhere, and that overrides the planted no.
 
 ## What it found
@@ -64,5 +64,5 @@ The price: a commit that is larger than its share's part of the budget may reach
 
 ## The tests' time
 
-All 45 passed on two cores of that busy machine in 6 min 45 s. `KilledMidCommitTest` is the longest, at 155 to 190 s for 24 cases, most of which
+All 45 passed on two cores of that busy machine in 6 min 45 s. The kills in mid-commit, then one class, are the longest, at 155 to 190 s for 24 cases, most of which
 start a server again.
