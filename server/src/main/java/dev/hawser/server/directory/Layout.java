@@ -107,7 +107,7 @@ public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> g
         long otherStores = activeStores().stream().filter(store -> store != id).count();
         Refusal.unless(
                 standing != Standing.LEAVING || !holdsReplicas(id) || otherStores >= replicas,
-                "%d replicas need as many active store servers, and %d would be left; start another server first",
+                "%d replicas need as many active store servers, and %d would be left; start another server first, and wait until it is ready",
                 replicas,
                 otherStores);
         return with(new ServerEntry(known.member(), standing)).withoutLeavers();
