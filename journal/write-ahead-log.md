@@ -12,8 +12,8 @@ A commit costs one fsync on a majority, so the log sets the floor of our latency
 | Growing file | 376 µs | 637 µs |
 | File filled with zeros before | 186 µs | 460 µs |
 
-So segments are prepared in the background. Filling each with zeros would write every byte twice, so old segments are reused, and a frame's checksum covers
-its segment's number and offset to keep old frames from coming back. With no spare ready, as after a start, the log grows a file rather than wait.
+So segments are prepared in the background. Filling each with zeros would write every byte twice, so old segments are reused, and a flush's checksum covers
+its segment's number and offset to keep old flushes from coming back. With no spare ready, as after a start, the log grows a file rather than wait.
 
 ## Nobody waits for the disk
 
@@ -22,11 +22,11 @@ it. Acknowledgements are then sent by the log's own thread, which saves a handof
 
 ## Torn or damaged?
 
-A checksum for each record cannot tell: a power cut can keep a later part of one write and lose an earlier part. So the unit is a frame, one for each fsync. Only the
-last can be torn, and an intact frame after a bad one proves damage. That leaves the last frame, which on a quiet server may be a confirmed commit from last week.
-An empty frame written when the log goes quiet closes that gap, but for half a second before a power cut.
+A checksum for each record cannot tell: a power cut can keep a later part of one write and lose an earlier part. So the unit is a flush, one for each fsync. Only the
+last can be torn, and an intact flush after a bad one proves damage. That leaves the last flush, which on a quiet server may be a confirmed commit from last week.
+An empty flush written when the log goes quiet closes that gap, but for half a second before a power cut.
 
-We considered repairing single entries from peers. But the frames before the damage are just an old disk, which [rejoining](rejoining.md) has to handle anyway. So
+We considered repairing single entries from peers. But the flushes before the damage are just an old disk, which [rejoining](rejoining.md) has to handle anyway. So
 we set the rest aside, for all groups. It costs a longer catch-up and needs no protocol.
 
 ## Groups that pin old segments

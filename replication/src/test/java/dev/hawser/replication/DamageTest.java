@@ -25,12 +25,12 @@ class DamageTest {
     private static final String SET_ASIDE = ".*\\.damaged";
 
     @Test
-    void aTornLastFrameIsDroppedWithoutComplaint() {
+    void aTornLastFlushIsDroppedWithoutComplaint() {
         var sole = Cluster.of(1);
         sole.commit(5);
         Node node = sole.node(1);
         String segment = newestSegment(node);
-        int end = endOfFrames(node.disk().get(segment));
+        int end = endOfFlushes(node.disk().get(segment));
         node.disk().cutPowerAfter(1, () -> {
             byte[] torn = node.disk().get(segment);
             node.crash();
@@ -64,7 +64,7 @@ class DamageTest {
         var sole = Cluster.of(1);
         Node node = sole.node(1);
         String segment = newestSegment(node);
-        int end = endOfFrames(node.disk().get(segment));
+        int end = endOfFlushes(node.disk().get(segment));
         sole.commit(0, 1, 300);
         sole.runMillis(600);
         node.disk().flipBit(segment, end + 200);
@@ -170,8 +170,8 @@ class DamageTest {
         return Collections.max(node.disk().namesLike(SEGMENTS));
     }
 
-    /** Returns about where the frames of a zero-filled segment end. */
-    private static int endOfFrames(byte[] segment) {
+    /** Returns about where the flushes of a zero-filled segment end. */
+    private static int endOfFlushes(byte[] segment) {
         int end = segment.length;
         while (segment[end - 1] == 0) {
             end--;

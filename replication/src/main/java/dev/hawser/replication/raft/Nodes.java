@@ -5,7 +5,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.replication.checkpoint.CheckpointHeader;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
-import dev.hawser.replication.wal.GroupState;
+import dev.hawser.replication.wal.HardState;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.impl.RaftNodeImpl;
@@ -33,7 +33,7 @@ final class Nodes {
     static RaftNodeImpl build(
             int self,
             CheckpointHeader base,
-            GroupState state,
+            HardState state,
             List<Entry> entries,
             int capacity,
             Ports ports,

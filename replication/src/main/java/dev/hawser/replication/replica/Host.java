@@ -11,8 +11,8 @@ import dev.hawser.replication.checkpoint.CheckpointFolder;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.wal.GroupLog;
-import dev.hawser.replication.wal.GroupState;
 import dev.hawser.replication.wal.GuardedDisk;
+import dev.hawser.replication.wal.HardState;
 import dev.hawser.replication.wal.Recovery;
 import dev.hawser.replication.wal.WriteAheadLog;
 import dev.hawser.replication.world.Disk;
@@ -42,7 +42,7 @@ public final class Host implements ReplicaHost {
     private @Nullable CompletableFuture<Void> closed;
 
     /** What the disk holds of a group that is not running. The index is 0 if there is no checkpoint. */
-    record Stored(GroupState state, long checkpointIndex, List<Entry> entries) {}
+    record Stored(HardState state, long checkpointIndex, List<Entry> entries) {}
 
     private Host(GuardedDisk guarded, Mesh mesh, Loop walLoop, Loop background, ReplicationSettings settings)
             throws IOException {
@@ -56,7 +56,7 @@ public final class Host implements ReplicaHost {
         Set<Integer> groups = new TreeSet<>(recovery.states().keySet());
         groups.addAll(checkpointIndexes.keySet());
         for (int group : groups) {
-            GroupState state = recovery.states().getOrDefault(group, GroupState.NEW);
+            HardState state = recovery.states().getOrDefault(group, HardState.NEW);
             long checkpointIndex = checkpointIndexes.getOrDefault(group, 0L);
             if (state.discarded()) {
                 disk.delete(CheckpointFolder.name(group, checkpointIndex));
@@ -91,7 +91,7 @@ public final class Host implements ReplicaHost {
         invariant(!running.containsKey(group), "group %s runs once", group);
         Stored found = stored.remove(group);
         if (found == null) {
-            found = new Stored(GroupState.NEW, 0, List.of());
+            found = new Stored(HardState.NEW, 0, List.of());
             if (hasDamagedLog && founders.equals(List.of(mesh.self()))) {
                 loop.execute(
                         () -> guarded.fail(
@@ -130,7 +130,7 @@ public final class Host implements ReplicaHost {
         return closed;
     }
 
-    private synchronized void onDiscarded(int group, GroupState state) {
+    private synchronized void onDiscarded(int group, HardState state) {
         running.remove(group);
         stored.put(group, new Stored(state, 0, List.of()));
     }

@@ -16,30 +16,30 @@ public final class GroupLog {
     private final WriteAheadLog wal;
     private final int group;
     private final AtomicInteger heldMessages = new AtomicInteger();
-    private GroupState state;
+    private HardState state;
     private long truncateFrom = LogRecord.KEEP_ALL;
     private List<Entry> entries = new ArrayList<>();
     private boolean changed;
 
-    public GroupLog(WriteAheadLog wal, int group, GroupState recovered) {
+    public GroupLog(WriteAheadLog wal, int group, HardState recovered) {
         this.wal = wal;
         this.group = group;
         this.state =
-                new GroupState(recovered.term(), recovered.votedFor(), recovered.soleVoter(), false, recovered.floor());
+                new HardState(recovered.term(), recovered.votedFor(), recovered.soleVoter(), false, recovered.floor());
     }
 
-    public GroupState state() {
+    public HardState state() {
         return state;
     }
 
     public void setVote(int term, int votedFor) {
-        state = new GroupState(term, votedFor, state.soleVoter(), false, state.floor());
+        state = new HardState(term, votedFor, state.soleVoter(), false, state.floor());
         changed = true;
     }
 
     public void setSoleVoter(boolean soleVoter) {
         if (soleVoter != state.soleVoter()) {
-            state = new GroupState(state.term(), state.votedFor(), soleVoter, false, state.floor());
+            state = new HardState(state.term(), state.votedFor(), soleVoter, false, state.floor());
             changed = true;
         }
     }
@@ -47,7 +47,7 @@ public final class GroupLog {
     /** Notes that every log from which the group may go on ends at or after this position. */
     public void raiseFloor(Position floor) {
         if (state.floor().isBefore(floor)) {
-            state = new GroupState(state.term(), state.votedFor(), state.soleVoter(), false, floor);
+            state = new HardState(state.term(), state.votedFor(), state.soleVoter(), false, floor);
             changed = true;
         }
     }
@@ -72,7 +72,7 @@ public final class GroupLog {
     /** Drops all entries, and notes that the replica has left. */
     public void discard(Position last) {
         raiseFloor(last);
-        state = new GroupState(state.term(), state.votedFor(), false, true, state.floor());
+        state = new HardState(state.term(), state.votedFor(), false, true, state.floor());
         truncateFrom(1);
         release(0, 0);
     }

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param truncateFrom the first index to drop before the entries are appended, or {@link #KEEP_ALL}
  */
-record LogRecord(int group, GroupState state, long truncateFrom, List<Entry> entries) {
+record LogRecord(int group, HardState state, long truncateFrom, List<Entry> entries) {
     static final long KEEP_ALL = 0;
 
     void write(ByteWriter out) {
@@ -20,6 +20,6 @@ record LogRecord(int group, GroupState state, long truncateFrom, List<Entry> ent
     }
 
     static LogRecord read(ByteReader in) {
-        return new LogRecord(in.readInt(), GroupState.read(in), Position.readIndex(in), Entry.readAll(in));
+        return new LogRecord(in.readInt(), HardState.read(in), Position.readIndex(in), Entry.readAll(in));
     }
 }

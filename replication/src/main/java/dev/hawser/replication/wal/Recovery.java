@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the log when a server starts.
  *
- * <p>A frame is written only after the one before it was synced. So a bad frame with no intact one after it is a torn
- * tail, which was never acknowledged, and one with an intact frame after it is damage. The frames before damage are the
+ * <p>A flush is written only after the one before it was synced. So a bad flush with no intact one after it is a torn
+ * tail, which was never acknowledged, and one with an intact flush after it is damage. The flushes before damage are the
  * log as it once was, and replicas recover from that as from any old disk.
  */
 public final class Recovery {
@@ -29,7 +29,7 @@ public final class Recovery {
     private final Map<Integer, List<Entry>> entries = new TreeMap<>();
 
     /** The newest states seen, even beyond damage. */
-    private final Map<Integer, GroupState> lastStates = new TreeMap<>();
+    private final Map<Integer, HardState> lastStates = new TreeMap<>();
 
     private long lastSequence;
     private int intactEnd;
@@ -53,7 +53,7 @@ public final class Recovery {
         return recovery;
     }
 
-    public Map<Integer, GroupState> states() {
+    public Map<Integer, HardState> states() {
         return segments.states();
     }
 
@@ -74,23 +74,23 @@ public final class Recovery {
     private void readSegment(long number, boolean isOldest) throws IOException {
         byte[] file = readFile(number);
         int offset = 0;
-        for (Frame frame = Frame.find(file, number, 0); frame != null; frame = Frame.find(file, number, offset)) {
-            List<LogRecord> records = decode(frame, number);
+        for (Flush flush = Flush.find(file, number, 0); flush != null; flush = Flush.find(file, number, offset)) {
+            List<LogRecord> records = decode(flush, number);
             records.forEach(record -> lastStates.put(record.group(), record.state()));
-            boolean follows = lastSequence == 0 ? isOldest : frame.sequence() == lastSequence + 1;
-            damaged |= !follows || frame.offset() != offset;
+            boolean follows = lastSequence == 0 ? isOldest : flush.sequence() == lastSequence + 1;
+            damaged |= !follows || flush.offset() != offset;
             if (!damaged) {
                 if (offset == 0) {
                     segments.begin(number);
                 }
-                segments.add(records, frame.end() - offset);
+                segments.add(records, flush.end() - offset);
                 for (LogRecord record : records) {
                     replay(record);
                 }
-                lastSequence = frame.sequence();
-                intactEnd = frame.end();
+                lastSequence = flush.sequence();
+                intactEnd = flush.end();
             }
-            offset = frame.end();
+            offset = flush.end();
         }
     }
 
@@ -104,14 +104,14 @@ public final class Recovery {
         }
     }
 
-    private static List<LogRecord> decode(Frame frame, long number) throws IOException {
-        if (frame.version() != Frame.VERSION) {
-            throw new IOException(Segments.name(number) + " has format version " + frame.version()
+    private static List<LogRecord> decode(Flush flush, long number) throws IOException {
+        if (flush.version() != Flush.VERSION) {
+            throw new IOException(Segments.name(number) + " has format version " + flush.version()
                     + ", which this release of Hawser cannot read.");
         }
         try {
             List<LogRecord> records = new ArrayList<>();
-            for (ByteReader in = frame.payload().reader(); in.hasMore(); ) {
+            for (ByteReader in = flush.payload().reader(); in.hasMore(); ) {
                 records.add(LogRecord.read(in));
             }
             return records;
@@ -169,7 +169,7 @@ public final class Recovery {
     }
 
     private void refuseIfIrreplaceable() throws IOException {
-        for (Map.Entry<Integer, GroupState> group : lastStates.entrySet()) {
+        for (Map.Entry<Integer, HardState> group : lastStates.entrySet()) {
             if (group.getValue().soleVoter()) {
                 throw new IOException("The write-ahead log is damaged after byte " + intactEnd + " of "
                         + Segments.name(segments.newestNumber()) + ", and group " + group.getKey()

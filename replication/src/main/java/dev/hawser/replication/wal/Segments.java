@@ -18,7 +18,7 @@ final class Segments {
     private static final Pattern NAME = Pattern.compile("wal-\\d{12}");
 
     private final ArrayDeque<Segment> oldestFirst = new ArrayDeque<>();
-    private final Map<Integer, GroupState> states = new TreeMap<>();
+    private final Map<Integer, HardState> states = new TreeMap<>();
     private final Map<Integer, Release> releases = new TreeMap<>();
 
     private record Release(long index, long allowanceBytes) {}
@@ -52,10 +52,10 @@ final class Segments {
         oldestFirst.add(new Segment(number));
     }
 
-    /** Notes a durable frame of the newest segment. */
-    void add(List<LogRecord> records, int frameBytes) {
+    /** Notes a durable flush of the newest segment. */
+    void add(List<LogRecord> records, int flushBytes) {
         Segment newest = oldestFirst.getLast();
-        newest.bytes += frameBytes;
+        newest.bytes += flushBytes;
         for (LogRecord record : records) {
             states.put(record.group(), record.state());
             if (record.truncateFrom() != LogRecord.KEEP_ALL) {
@@ -72,7 +72,7 @@ final class Segments {
         }
     }
 
-    Map<Integer, GroupState> states() {
+    Map<Integer, HardState> states() {
         return states;
     }
 

@@ -89,7 +89,7 @@ public final class WriteAheadLog {
                         flush();
                     }
                     if (sealPlanned && !closed) {
-                        guarded.attempt(disk -> writeFrame(disk, List.of()));
+                        guarded.attempt(disk -> writeFlush(disk, List.of()));
                     }
                     closed = true;
                     spares.close();
@@ -138,14 +138,14 @@ public final class WriteAheadLog {
         }
         guarded.attempt(disk -> {
             if (!records.isEmpty()) {
-                writeFrame(disk, records);
+                writeFlush(disk, records);
                 planSeal();
             }
             tasks.forEach(Runnable::run);
         });
     }
 
-    /** Follows the last frame of a burst with an empty one, or damage to it would pass for a torn tail. */
+    /** Follows the last flush of a burst with an empty one, or damage to it would pass for a torn tail. */
     private void planSeal() {
         if (sealPlanned) {
             return;
@@ -157,12 +157,12 @@ public final class WriteAheadLog {
             if (sequence != lastSequence) {
                 planSeal();
             } else if (!closed) {
-                guarded.attempt(disk -> writeFrame(disk, List.of()));
+                guarded.attempt(disk -> writeFlush(disk, List.of()));
             }
         });
     }
 
-    private void writeFrame(Disk disk, List<LogRecord> records) throws IOException {
+    private void writeFlush(Disk disk, List<LogRecord> records) throws IOException {
         Slice bytes = encode(records);
         Disk.File current = file;
         if (current != null
@@ -182,17 +182,17 @@ public final class WriteAheadLog {
     }
 
     private static Slice encode(List<LogRecord> records) {
-        long estimate = Frame.HEADER_BYTES;
+        long estimate = Flush.HEADER_BYTES;
         for (LogRecord record : records) {
             estimate += 32 + Entry.sizeBytes(record.entries());
         }
-        var out = new ByteWriter(Math.toIntExact(estimate)).writeRaw(new byte[Frame.HEADER_BYTES]);
+        var out = new ByteWriter(Math.toIntExact(estimate)).writeRaw(new byte[Flush.HEADER_BYTES]);
         records.forEach(record -> record.write(out));
         return out.toSlice();
     }
 
     private void append(Disk.File to, Slice bytes, List<LogRecord> records) throws IOException {
-        to.write(offset, Frame.seal(bytes, segments.newestNumber(), offset, ++sequence));
+        to.write(offset, Flush.seal(bytes, segments.newestNumber(), offset, ++sequence));
         to.sync();
         offset += bytes.length();
         segments.add(records, bytes.length());

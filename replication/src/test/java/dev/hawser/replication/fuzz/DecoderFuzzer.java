@@ -26,7 +26,7 @@ import java.util.zip.CRC32C;
 public final class DecoderFuzzer {
     static final int MESSAGE = 0;
     static final int RAW_SEGMENT = 1;
-    static final int FRAME_PAYLOAD = 2;
+    static final int FLUSH_PAYLOAD = 2;
     static final int RAW_CHECKPOINT = 3;
     static final int CHECKPOINT_HEADER = 4;
 
@@ -43,25 +43,25 @@ public final class DecoderFuzzer {
         return switch (decoder) {
             case MESSAGE -> readMessage(bytes);
             case RAW_SEGMENT -> readSegment(bytes);
-            case FRAME_PAYLOAD -> readSegment(frame(bytes));
+            case FLUSH_PAYLOAD -> readSegment(flush(bytes));
             case RAW_CHECKPOINT -> readCheckpoint(bytes);
             default -> readCheckpoint(checkpoint(bytes));
         };
     }
 
-    /** Lays out the first frame of segment 1, as docs/disk-format.md says. */
-    static byte[] frame(byte[] payload) {
-        ByteBuffer frame = ByteBuffer.allocate(24 + payload.length);
-        frame.put(new byte[] {'H', 'W', 'L', 1})
+    /** Lays out the first flush of segment 1, as docs/disk-format.md says. */
+    static byte[] flush(byte[] payload) {
+        ByteBuffer flush = ByteBuffer.allocate(24 + payload.length);
+        flush.put(new byte[] {'H', 'W', 'L', 1})
                 .putInt(payload.length)
                 .putLong(1)
                 .putInt(checksum(payload));
         byte[] checked = ByteBuffer.allocate(36)
-                .put(frame.array(), 0, 20)
+                .put(flush.array(), 0, 20)
                 .putLong(1)
                 .putLong(0)
                 .array();
-        return frame.putInt(checksum(checked)).put(payload).array();
+        return flush.putInt(checksum(checked)).put(payload).array();
     }
 
     /** Lays out a checkpoint without chunks, as docs/disk-format.md says. */

@@ -55,8 +55,8 @@ class DecoderFuzzerTest {
         var record = new ByteWriter().writeRaw(new byte[] {5, 3, 1, 0, 0, 0, 0, 0});
         Entry.writeAll(ENTRIES, record);
 
-        fuzz(DecoderFuzzer.FRAME_PAYLOAD, record.toArray());
-        assertNoticesEveryChangedByte(DecoderFuzzer.RAW_SEGMENT, DecoderFuzzer.frame(record.toArray()));
+        fuzz(DecoderFuzzer.FLUSH_PAYLOAD, record.toArray());
+        assertNoticesEveryChangedByte(DecoderFuzzer.RAW_SEGMENT, DecoderFuzzer.flush(record.toArray()));
     }
 
     @Test

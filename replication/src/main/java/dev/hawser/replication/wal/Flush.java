@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one write and its fsync added to a segment. The header's checksum also covers the segment's number and the
- * frame's offset, so what a recycled file held before is never taken for a frame.
+ * flush's offset, so what a recycled file held before is never taken for a flush.
  *
- * @param sequence counts the frames of the whole log
+ * @param sequence counts the flushes of the whole log
  */
-record Frame(int version, long sequence, int offset, Slice payload) {
+record Flush(int version, long sequence, int offset, Slice payload) {
     static final int VERSION = 1;
     static final int HEADER_BYTES = 24;
 
@@ -26,16 +26,16 @@ record Frame(int version, long sequence, int offset, Slice payload) {
     static ByteBuffer seal(Slice bytes, long segment, long offset, long sequence) {
         byte[] array = bytes.array();
         int length = bytes.length() - HEADER_BYTES;
-        ByteBuffer frame = ByteBuffer.wrap(array, 0, bytes.length());
-        frame.putInt(MAGIC << 8 | VERSION)
+        ByteBuffer flush = ByteBuffer.wrap(array, 0, bytes.length());
+        flush.putInt(MAGIC << 8 | VERSION)
                 .putInt(length)
                 .putLong(sequence)
                 .putInt(checksum(array, HEADER_BYTES, length));
-        return frame.putInt(headerChecksum(array, 0, segment, offset)).rewind();
+        return flush.putInt(headerChecksum(array, 0, segment, offset)).rewind();
     }
 
-    /** Returns the first intact frame at or after the offset. */
-    static @Nullable Frame find(byte[] file, long segment, int fromOffset) {
+    /** Returns the first intact flush at or after the offset. */
+    static @Nullable Flush find(byte[] file, long segment, int fromOffset) {
         ByteBuffer bytes = ByteBuffer.wrap(file);
         for (int at = fromOffset; at <= file.length - HEADER_BYTES; at++) {
             if (file[at] != 'H'
@@ -48,7 +48,7 @@ record Frame(int version, long sequence, int offset, Slice payload) {
             if (length >= 0
                     && length <= file.length - start
                     && bytes.getInt(at + 16) == checksum(file, start, length)) {
-                return new Frame(file[at + 3], bytes.getLong(at + 8), at, new Slice(file, start, length));
+                return new Flush(file[at + 3], bytes.getLong(at + 8), at, new Slice(file, start, length));
             }
         }
         return null;

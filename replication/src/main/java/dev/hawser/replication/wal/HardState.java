@@ -14,8 +14,8 @@ import dev.hawser.replication.log.Position;
  *     fetching it. While rejoining it backs no log that ends earlier, or those who were the members back then could
  *     revive the group as it was.
  */
-public record GroupState(int term, int votedFor, boolean soleVoter, boolean discarded, Position floor) {
-    public static final GroupState NEW = new GroupState(0, 0, false, false, Position.START);
+public record HardState(int term, int votedFor, boolean soleVoter, boolean discarded, Position floor) {
+    public static final HardState NEW = new HardState(0, 0, false, false, Position.START);
 
     void write(ByteWriter out) {
         floor.write(out.writeVarint(term)
@@ -24,7 +24,7 @@ public record GroupState(int term, int votedFor, boolean soleVoter, boolean disc
                 .writeBoolean(discarded));
     }
 
-    static GroupState read(ByteReader in) {
-        return new GroupState(in.readInt(), in.readInt(), in.readBoolean(), in.readBoolean(), Position.read(in));
+    static HardState read(ByteReader in) {
+        return new HardState(in.readInt(), in.readInt(), in.readBoolean(), in.readBoolean(), Position.read(in));
     }
 }
