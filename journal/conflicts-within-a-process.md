@@ -37,4 +37,4 @@ It costs wasted runs of the body, which stay in the process. Its p99 was 2.9 s i
 - The simulation: while a doubt held the published view back, the gateway granted turns at once, since it had sent the frames. The loser
   reran on the same snapshot every round trip. A rerun now waits until those frames are published.
 - The benchmark: under overload, gateways report shares as unavailable now and then, and every process moved to another gateway after a
-  second, which added to the load. A move now waits 2 to 4 s, and three times as long each time, up to 30 to 60 s (`Moves`).
+  second, which added to the load. A move now waits 2 to 4 s, and three times as long each time, up to 30 to 60 s (`Hops`).

@@ -44,7 +44,7 @@ public final class Connection {
     private final ClientSettings settings;
     private final Tokens tokens;
     private final Probes probes = new Probes();
-    private final Moves moves = new Moves();
+    private final Hops hops = new Hops();
     private final Lookout lookout;
     private final Alarm redial;
     private final Map<String, String> troubleByGivenAddress = new ConcurrentSkipListMap<>();
@@ -177,11 +177,11 @@ public final class Connection {
             failedSessions = 0;
         }
         if (unavailable.isEmpty()) {
-            moves.onHealthyTick();
+            hops.onHealthyTick();
             if (current.ageTicks() >= SETTLED_TICKS) {
                 addresses().restartPass();
             }
-        } else if (addresses().size() > 1 && moves.onDegradedTick(loop.random())) {
+        } else if (addresses().size() > 1 && hops.onDegradedTick(loop.random())) {
             abandon(current, "it cannot reach some of the open shares");
         }
     }

@@ -4,10 +4,10 @@ import java.util.random.RandomGenerator;
 
 /**
  * Decides when to leave a gateway that cannot reach some share. It may be the one that is cut off. But if the group is
- * down or overloaded, every process would move, and make things worse. So moves are spread out, and get rarer until
+ * down or overloaded, every process would hop, and make things worse. So hops are spread out, and get rarer until
  * things have been well for a good while.
  */
-final class Moves {
+final class Hops {
     // A tick is a quarter of a second, and each wait is drawn from between its length and twice that.
     private static final int FIRST_WAIT_TICKS = 8;
     private static final int LONGEST_WAIT_TICKS = 120;
@@ -26,7 +26,7 @@ final class Moves {
         }
     }
 
-    /** Tells whether to move now. */
+    /** Tells whether to hop now. */
     boolean onDegradedTick(RandomGenerator random) {
         healthyTicks = 0;
         if (ticksLeft == 0) {

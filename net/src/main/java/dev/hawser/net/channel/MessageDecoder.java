@@ -84,9 +84,9 @@ public final class MessageDecoder extends ChannelInboundHandlerAdapter {
         return filled == length;
     }
 
-    private Object takeMessage() throws RefusedException {
+    private Object takeMessage() throws TurnedAwayException {
         if (refusal) {
-            throw new RefusedException(new String(body, StandardCharsets.UTF_8));
+            throw new TurnedAwayException(new String(body, StandardCharsets.UTF_8));
         }
         Object message = framing == Framing.LENGTH_AND_TAG ? new Tagged((int) header, body) : body;
         body = EMPTY;

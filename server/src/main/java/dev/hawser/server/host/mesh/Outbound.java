@@ -8,9 +8,9 @@ import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.MessageDecoder;
 import dev.hawser.net.channel.Outbox;
 import dev.hawser.net.channel.Preamble;
-import dev.hawser.net.channel.RefusedException;
 import dev.hawser.net.channel.Sockets;
 import dev.hawser.net.channel.Tagged;
+import dev.hawser.net.channel.TurnedAwayException;
 import dev.hawser.server.host.security.ServerTls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -216,7 +216,7 @@ final class Outbound {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-            boolean refused = failure instanceof RefusedException || failure.getCause() instanceof SSLException;
+            boolean refused = failure instanceof TurnedAwayException || failure.getCause() instanceof SSLException;
             fail(Failures.describe(failure), refused);
         }
 

@@ -22,7 +22,7 @@ final class Arrival {
     private final Channel channel;
     private final ChannelPipeline pipeline;
     private final int lane;
-    private final Guard guard;
+    private final Watchdog watchdog;
 
     Arrival(Port.Services services, Admissions admissions, Channel channel, int lane) {
         this.services = services;
@@ -30,12 +30,12 @@ final class Arrival {
         this.channel = channel;
         this.pipeline = channel.pipeline();
         this.lane = lane;
-        this.guard = new Guard(channel, admissions, lane, services.patience());
+        this.watchdog = new Watchdog(channel, admissions, lane, services.patience());
     }
 
     void begin() {
         ServerTls tls = services.tls();
-        pipeline.addLast(guard, new FirstBytes(tls == null ? this::chooseProtocol : in -> requireTls(tls, in)));
+        pipeline.addLast(watchdog, new FirstBytes(tls == null ? this::chooseProtocol : in -> requireTls(tls, in)));
     }
 
     private void requireTls(ServerTls tls, ByteBuf in) {
@@ -50,7 +50,7 @@ final class Arrival {
         int first = in.getInt(in.readerIndex());
         if (first == Preamble.PEER.magic()) {
             in.skipBytes(Preamble.BYTES);
-            services.mesh().accept(pipeline, () -> pipeline.remove(guard));
+            services.mesh().accept(pipeline, () -> pipeline.remove(watchdog));
         } else if (first != Preamble.CLIENT.magic() && first != HTTP_GET) {
             refuse(in, "this is a Hawser server, and that is not its protocol, or not this version of it");
         } else if (services.lanes().loops().isEmpty()) {
@@ -58,11 +58,11 @@ final class Arrival {
         } else if (!admissions.admitClient(channel)) {
             refuse(in, "this gateway has as many clients as its limits.connections allows");
         } else if (first == HTTP_GET) {
-            WebSocketMessages.addTo(pipeline, guard, services.anyOrigin(), () -> startSession(Framing.NONE));
+            WebSocketMessages.addTo(pipeline, watchdog, services.anyOrigin(), () -> startSession(Framing.NONE));
         } else {
             in.skipBytes(Preamble.BYTES);
             pipeline.addLast(
-                    new MessageDecoder(Framing.LENGTH, Guard.MAX_FIRST_MESSAGE_BYTES, NettyLink.MAX_MESSAGE_BYTES));
+                    new MessageDecoder(Framing.LENGTH, Watchdog.MAX_FIRST_MESSAGE_BYTES, NettyLink.MAX_MESSAGE_BYTES));
             startSession(Framing.LENGTH);
         }
     }
@@ -88,7 +88,7 @@ final class Arrival {
     private final class MessageCounter extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            guard.onMessage();
+            watchdog.onMessage();
             context.fireChannelRead(message);
         }
     }

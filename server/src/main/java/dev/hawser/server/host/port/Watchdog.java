@@ -15,11 +15,11 @@ import org.slf4j.LoggerFactory;
  * Watches the bytes of an accepted connection, whatever their framing, and ends it if it holds resources without
  * getting anywhere: a first message that is late or large, or a later one that drips.
  */
-final class Guard extends ChannelInboundHandlerAdapter {
+final class Watchdog extends ChannelInboundHandlerAdapter {
     /** Room for a hello with a large token. */
     static final int MAX_FIRST_MESSAGE_BYTES = 16 << 10;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
     private static final int MAX_STRANGER_BYTES = 2 * MAX_FIRST_MESSAGE_BYTES;
     private static final int MIN_BYTES_PER_PERIOD = 16 << 10;
     private static final int UNCOUNTED_PARTIAL_BYTES = 64 << 10;
@@ -34,7 +34,7 @@ final class Guard extends ChannelInboundHandlerAdapter {
     private long partialBytes;
     private long countedBytes;
 
-    Guard(Channel channel, Admissions admissions, int lane, Duration patience) {
+    Watchdog(Channel channel, Admissions admissions, int lane, Duration patience) {
         this.channel = channel;
         this.admissions = admissions;
         this.lane = lane;

@@ -31,23 +31,23 @@ final class WebSocketMessages extends ChannelDuplexHandler {
     private static final int CONTROL_HEADER_BYTES = 6;
     private static final Pattern LOCAL_ORIGIN = Pattern.compile("https?://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?");
 
-    private final Guard guard;
+    private final Watchdog watchdog;
     private final boolean anyOrigin;
     private final Runnable onUpgraded;
     private boolean upgraded;
 
-    private WebSocketMessages(Guard guard, boolean anyOrigin, Runnable onUpgraded) {
-        this.guard = guard;
+    private WebSocketMessages(Watchdog watchdog, boolean anyOrigin, Runnable onUpgraded) {
+        this.watchdog = watchdog;
         this.anyOrigin = anyOrigin;
         this.onUpgraded = onUpgraded;
     }
 
-    static void addTo(ChannelPipeline pipeline, Guard guard, boolean anyOrigin, Runnable onUpgraded) {
+    static void addTo(ChannelPipeline pipeline, Watchdog watchdog, boolean anyOrigin, Runnable onUpgraded) {
         pipeline.addLast(
                 new HttpServerCodec(),
                 new HttpObjectAggregator(0),
                 new WebSocketFrameAggregator(NettyLink.MAX_MESSAGE_BYTES),
-                new WebSocketMessages(guard, anyOrigin, onUpgraded));
+                new WebSocketMessages(watchdog, anyOrigin, onUpgraded));
     }
 
     @Override
@@ -68,7 +68,7 @@ final class WebSocketMessages extends ChannelDuplexHandler {
     }
 
     private void onControlFrame(ChannelHandlerContext context, WebSocketFrame frame) {
-        guard.onControlFrame(CONTROL_HEADER_BYTES + frame.content().readableBytes());
+        watchdog.onControlFrame(CONTROL_HEADER_BYTES + frame.content().readableBytes());
         if (frame instanceof PingWebSocketFrame && context.channel().isWritable()) {
             context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
         }

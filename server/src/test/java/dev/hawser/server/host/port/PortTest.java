@@ -64,7 +64,7 @@ class PortTest {
     void aStrangerMayNotAnnounceALargeMessage() throws IOException {
         try (Socket socket = server.connect()) {
             out(socket).writeInt(Preamble.CLIENT.magic());
-            out(socket).writeInt(Guard.MAX_FIRST_MESSAGE_BYTES + 1);
+            out(socket).writeInt(Watchdog.MAX_FIRST_MESSAGE_BYTES + 1);
             assertThat(lastWords(socket)).isEmpty();
         }
     }
