@@ -1,13 +1,13 @@
 package dev.hawser.cli;
 
 import dev.hawser.HawserException;
+import dev.hawser.audit.AuditCommand;
 import dev.hawser.bench.BenchCommand;
 import dev.hawser.bench.DemoCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.simulation.SimulateCommand;
-import dev.hawser.audit.AuditCommand;
 import dev.hawser.torture.TortureCommand;
 import java.util.Objects;
 import java.util.concurrent.Callable;
