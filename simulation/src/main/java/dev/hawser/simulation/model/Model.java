@@ -86,20 +86,31 @@ public final class Model {
         checkRealTime();
     }
 
-    /** A read-only commit may lack one that was confirmed before it began only if that changes nothing that it read. */
+    /**
+     * A read-only commit may lack those that were confirmed before it began only if they change nothing that it read,
+     * whether each is taken alone or after the others.
+     */
     private void checkFresh(Committed reader) {
+        List<Committed> missed = new ArrayList<>();
         for (Committed writer : writers) {
             if (writer.time() > reader.time() && writer.confirmedNanos() < reader.beganNanos()) {
-                for (Subject<?> subject : reader.attempt().subjects()) {
-                    Fit fit = of(subject)
-                            .tryAfter(writer.attempt().steps(), reader.attempt().steps(), reader.time());
-                    expect(
-                            subject,
-                            reader.time(),
-                            fit != Fit.DIFFERS,
-                            () -> reader + " missed a commit confirmed before it began: " + writer);
-                }
+                missed.add(writer);
+                checkUnaffected(reader, List.of(writer));
+                checkUnaffected(reader, missed);
             }
+        }
+    }
+
+    private void checkUnaffected(Committed reader, List<Committed> missed) {
+        List<List<Step<?>>> first =
+                missed.stream().map(writer -> writer.attempt().steps()).toList();
+        for (Subject<?> subject : reader.attempt().subjects()) {
+            Fit fit = of(subject).tryAfter(first, reader.attempt().steps(), reader.time());
+            expect(
+                    subject,
+                    reader.time(),
+                    fit != Fit.DIFFERS,
+                    () -> reader + " missed a commit confirmed before it began, of " + missed);
         }
     }
 

@@ -38,11 +38,11 @@ final class Versions<S> {
         return run(steps, subject.copy(at(time)));
     }
 
-    /** Tries the steps on the state at the time, with another transaction's done first. */
-    Fit tryAfter(List<Step<?>> first, List<Step<?>> steps, long time) {
+    /** Tries the steps on the state at the time, with other transactions done first. */
+    Fit tryAfter(List<List<Step<?>>> first, List<Step<?>> steps, long time) {
         S state = subject.copy(at(time));
         try {
-            own(first).forEach(step -> step.replay(state));
+            first.forEach(other -> own(other).forEach(step -> step.replay(state)));
         } catch (Operation.Rejected rejected) {
             return Fit.REJECTED;
         }
