@@ -12,8 +12,10 @@ import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -170,6 +172,19 @@ class OutcomesTest extends ClientStory {
 
         assertThatThrownBy(() -> done(object).orThrow()).hasMessageContainingAll("TOO_LARGE", "several objects");
         assertThatThrownBy(() -> done(whole).orThrow()).hasMessageContainingAll("TOO_LARGE", "several transactions");
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void moreWritesThanAGatewayDecodesAreRefusedHere() {
+        var append = new Write.Append(Key.of("q"), Fields.NONE);
+        var call = client.runAsync(tx -> {
+            for (int i = 0; i < Attempt.MAX_ITEMS; i++) {
+                Raw.writer(tx, "yard").write(append);
+            }
+        });
+
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContainingAll("TOO_LARGE", "several transactions");
         assertNothingSubmitted();
     }
 

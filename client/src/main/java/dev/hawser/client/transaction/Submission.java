@@ -52,6 +52,12 @@ final class Submission {
             }
         }
         attempt = new Attempt(id, number, rank, draft.snapshotTime(), heardThrough, parts);
+        if (attempt.itemCount() > Attempt.MAX_ITEMS) {
+            throw new Unsendable(
+                    RefusalReason.TOO_LARGE,
+                    "It has %,d reads and writes, and the limit is %,d. Split the work into several transactions."
+                            .formatted(attempt.itemCount(), Attempt.MAX_ITEMS));
+        }
         var out = new ByteWriter(512);
         new ToGateway.Submit(attempt).write(out);
         if (out.size() > Attempt.MAX_BYTES) {

@@ -18,6 +18,17 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
     /** The largest encoded attempt. */
     public static final int MAX_BYTES = 32 << 20;
 
+    /** The most parts, reads, guards and writes together. A gateway decodes no more list items from one packet. */
+    public static final int MAX_ITEMS = 2_000_000;
+
+    public int itemCount() {
+        int count = parts.size();
+        for (Part part : parts) {
+            count += part.reads().size() + part.guards().size() + part.writes().size();
+        }
+        return count;
+    }
+
     public boolean writesNothing() {
         for (Part part : parts) {
             if (!part.writes().isEmpty()) {

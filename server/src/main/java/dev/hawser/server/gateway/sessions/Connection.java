@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** One link from a process: it checks the hello, then hands requests to a session, and ends when either side fails. */
 final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    private static final int MAX_ITEMS_PER_PACKET = 2_000_000;
+    private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
 
     /** A session that sends more items than this in a tick is not read for a microsecond each. */
