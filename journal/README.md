@@ -27,6 +27,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [backup](backup.md) | How is one cut taken across all groups under load? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
+| [review](review.md) | What did reading find that the simulation did not? |
 | [torture](torture.md) | What did faults against real processes find? |
 | [audit](audit.md) | How can the promises be checked without knowing the implementation? |
 | [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |

@@ -1,0 +1,39 @@
+# What reading found that the simulation did not
+
+Someone who had written none of it read the store, replication, the gateway's frames and commits, and the client's outcomes and views, looking for lost
+data and wrong answers. The simulation had run over 60,000 seeds by then. Its clients use each id once and its commits are small, and the first two
+bugs lie just outside that.
+
+## Bugs
+
+1. **A reused id stopped a group for good.** Commit an id in one group, and have another process use it again (`withId`) on that group and a second one. The second
+   prepared, was told "committed at t" with t below its own proposal, and logged that. The invariant then failed in the log itself, so on every
+   replica and at every restart. Votes from a group outside the attempt also kept a tally from ever being complete. A commit below the proposal now counts as a no, and only participants
+   are counted. We considered putting a digest of the attempt in every vote and ledger record. That would also keep the second use
+   atomic, but costs bytes on every commit to protect a process from itself. `ReusedIdTest`.
+2. **One lawful commit could stop a leader.** A place in a list is a few bytes, but it may respread its neighbours. 8,000 inserts at one anchor, with ids of 900 bytes, made a
+   feed step of 171 MB, and the mesh takes 96. No limit on the attempt can prevent that, as the size depends on the state. A step over 38 MB is now left out of the feed:
+   hubs find a gap and copy afresh, and watchers get a catch-up. On one embedded server, that commit stopped the server before and commits now. `FeedTailTest`.
+   The entry is still built in memory, and nothing bounds that.
+3. **Half a commit, by way of a catch-up.** A client knew that a commit in doubt had reached another share only from that share's entries, and a net change or a first copy has none.
+   Holding every view that has a doubt after a catch-up would have stopped all views for as long as a third group is down. So a doubt now names the shares written elsewhere, and the view waits only while one of those is open and
+   lacks the doubt. The price: an open of such a share waits too. Groups learn those shares from empty parts, four or five bytes each, which left the log's format alone. `ViewsTest`, `ParkingTest`.
+4. **An id's owner could be chosen.** It was an unkeyed 31-bit hash of the token's subject. A wider hash would have changed every id on the wire and in the API, so it is now keyed with a secret
+   in the directory. A restored cluster has a new secret, and answers *expired* for older ids of any owner. `JwtAuthenticatorTest`, `AccessTest`.
+5. **Too many small writes were reported as unknown.** A gateway decodes two million items of a packet, and ended the session each time that the attempt was sent again. The Java client now refuses it. `OutcomesTest`.
+
+Nothing was found in the last voter, the lag, relayed parts, detours, the unlogged no, escrow, the ledger's floors, rejoining, or the second flight of appends.
+
+## Tests that had been replaced
+
+| Test | Verdict |
+|---|---|
+| `RandomFramesTest` demanded a net change of each seed | Luck: 40 seeds gave 0 to 20 with skipped beats and 3 to 16 without. Each seed now forces nine as well, and the faults must give eight in all |
+| The storm's bound, per process | The old one demanded fairness between transactions, which is not promised. No looser for a process with one thread |
+| Read-only commits in the model | The old one was wrong. The new one tried each missed commit only alone; it now also tries them together. It still passes over a missed commit whose guard fails on the reader's state |
+| The bound on cluster time | Unchanged for fine clocks, and coarse ones did not exist before |
+| No bit is flipped in an empty file | The harness threw there, and the dice are otherwise the same |
+| The slow checkpoint | Same assertions. It now stalls the checkpoint's own file, where it had slowed a whole loop |
+| `GroupWithoutMajorityTest` | Wording only: the refusal must name the share. The group's number is still demanded of the status |
+| `ConnectionTest`'s hops | Follows a deliberate back-off. The first hop has 4.25 s instead of 2, and gains a lower bound |
+| `InterruptedCommitTest`, `Sighting` | As strict: the old cases run with relays lost, and held messages include relays and detours |
