@@ -44,7 +44,8 @@ class ParkingTest {
     void aShareThatHasTheCommitDoesNotJoinAViewThatHasItInDoubt() {
         Runnable mend = story.loseBallotsTo("share0");
         story.startAppending(sender, lists);
-        story.passMillis(2_500);
+        // By then the gateway has folded the commit into its base, where it has no name.
+        story.passMillis(13_000);
         assertThatThrownBy(() -> story.length(bystander, lists.get(0))).isInstanceOf(InDoubtException.class);
 
         var opening = bystander.open(List.of("share1"));

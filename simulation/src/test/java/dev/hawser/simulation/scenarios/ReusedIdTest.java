@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Outcome;
 import dev.hawser.SharedCounter;
 import dev.hawser.TransactionOptions;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -32,16 +34,25 @@ class ReusedIdTest {
 
     @Test
     void twoTransactionsOfOneIdDoNotWaitForEachOtherForEver() {
-        List<Runnable> mends = story.shares.stream().map(story::loseBallotsTo).toList();
+        Runnable mend = loseBallotsExceptFrom("share2");
         var unusedFirst = count(first, "share0", "share1");
         story.passMillis(50);
         var unusedSecond = count(second, "share0", "share1", "share2");
         story.passMillis(500);
 
-        mends.forEach(Runnable::run);
+        mend.run();
         story.passMillis(5_000);
 
         assertThat(counts()).startsWith(1L, 1L);
+    }
+
+    private Runnable loseBallotsExceptFrom(String share) {
+        int group = story.stage.groupOf(share);
+        return story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> Wiretap.unpack(to, parcel).stream()
+                        .noneMatch(message -> message instanceof ToGroup.Detour
+                                || (message instanceof ToGroup.Ballot ballot && ballot.group() != group)));
     }
 
     private CompletableFuture<?> count(SimulatedClient client, String... shares) {
