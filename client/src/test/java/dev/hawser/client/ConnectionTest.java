@@ -101,6 +101,25 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void aSecondFrozenGatewayDoesNotMakeTheProcessRefuseCommits() {
+        client.close();
+        gateway.dialled.clear();
+        List<String> addresses = List.of("a:1", "b:1", "c:1");
+        client = start(addresses, false);
+        List<ConnectionState> states = new ArrayList<>();
+        loop.passMillis(2_000);
+        client.watchState(loop, states::add);
+
+        gateway.frozen.addAll(addresses);
+        loop.passMillis(600);
+        assertThat(gateway.dialled).hasSize(2);
+        gateway.frozen.retainAll(gateway.dialled);
+        loop.passMillis(5_000);
+
+        assertThat(states).containsExactly(ConnectionState.CONNECTED);
+    }
+
+    @Test
     void aGatewayIsKeptThroughASilenceThatAllShare() {
         loop.passMillis(2_000);
         gateway.answering = false;

@@ -42,6 +42,13 @@ final class AddressBook {
         return peek();
     }
 
+    /** Makes the address the next, if it is still known. */
+    void turnTo(String address) {
+        for (int passed = 0; passed < 2 * size() && !peek().equals(address); passed++) {
+            next();
+        }
+    }
+
     private String peek() {
         int position = triedInPass % size();
         return position >= given.size() ? learned.get(position - given.size()) : given.get(nextGiven);

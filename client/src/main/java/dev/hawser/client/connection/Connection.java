@@ -186,13 +186,17 @@ public final class Connection {
         }
     }
 
-    private @Nullable Scout scoutFor(Session silent) {
-        if (addresses().size() == 1 || silent.isUploading()) {
+    private @Nullable Scout scoutFor(Session silent, int alreadyOut) {
+        if (alreadyOut >= addresses().size() - 1 || silent.isUploading()) {
             return null;
         }
+        if (alreadyOut > 0) {
+            addresses().next();
+        }
+        String address = addresses().peekOtherThan(silent.address);
         var hello = new ToGateway.Hello(ToGateway.VERSION, cluster, tokens.current(), 0, List.of());
-        return new Scout(dialer, addresses().peekOtherThan(silent.address), hello, () -> {
-            addresses().peekOtherThan(silent.address);
+        return new Scout(dialer, address, hello, () -> {
+            addresses().turnTo(address);
             abandon(silent, "it does not answer, and another does");
         });
     }
