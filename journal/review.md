@@ -37,3 +37,4 @@ Nothing was found in the last voter, the lag, relayed parts, detours, the unlogg
 | `GroupWithoutMajorityTest` | Wording only: the refusal must name the share. The group's number is still demanded of the status |
 | `ConnectionTest`'s hops | Follows a deliberate back-off. The first hop has 4.25 s instead of 2, and gains a lower bound |
 | `InterruptedCommitTest`, `Sighting` | As strict: the old cases run with relays lost, and held messages include relays and detours |
+| `EndlessDeletesTest` | Its first two versions were not kept. As it stands, a disk that never shrinks would gain 200 MB against a slack of 80 |

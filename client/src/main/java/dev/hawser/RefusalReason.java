@@ -4,7 +4,7 @@ package dev.hawser;
 public enum RefusalReason {
     /** No gateway, or no leader of one of its shares, could be reached. */
     UNAVAILABLE,
-    /** The cluster, or this connection, has more work than it can hold. */
+    /** The cluster, or this connection, has more work than it can hold, or the deadline passed before it was sent. */
     OVERLOADED,
     /** The token does not grant what it needs. */
     DENIED,

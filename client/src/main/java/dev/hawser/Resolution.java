@@ -5,7 +5,7 @@ public sealed interface Resolution {
     /** It committed, at this time. */
     record Committed(long time) implements Resolution {}
 
-    /** It was not applied, and now never will be. */
+    /** It was not applied, and now never will be. A transaction that only read leaves no record, so it gets this too. */
     record Aborted() implements Resolution {}
 
     /** It is older than the cluster's memory of outcomes. It may or may not have committed, but cannot any more. */

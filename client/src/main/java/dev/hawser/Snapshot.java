@@ -10,7 +10,10 @@ import java.time.Duration;
  * is stuck with a group that is down throws {@link InDoubtException}.
  */
 public interface Snapshot extends ReadContext {
-    /** Returns the cluster time of this snapshot. It holds exactly the commits at or below that time. */
+    /**
+     * Returns the cluster time of this snapshot. It holds exactly the commits at or below that time, apart from any that
+     * it has in doubt, whose objects cannot be read.
+     */
     long time();
 
     /**
