@@ -12,6 +12,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Views** | |
 | [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
 | [client-views](client-views.md) | Which structure lets a process keep old snapshots cheaply? |
+| [cache-misses](cache-misses.md) | How are trees made fast when they do not fit the cache? |
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | [typescript-client](typescript-client.md) | How does a browser get the same promises? |
@@ -25,6 +26,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |
+| [operator-drill](operator-drill.md) | What happens when a stranger follows the operations guide under load? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
 | [review](review.md) | What did reading find that the simulation did not? |
