@@ -97,7 +97,7 @@ public final class Server {
         survey = new Survey(control, courier, chores, this::report, world::usage);
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
         copy.onLearned(directory -> {
-            clock.witness(directory.origin().startTime());
+            clock.witness(directory.provenance().startTime());
             membership.learn(directory);
             catalog.learn(directory.layout());
         });

@@ -9,7 +9,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
-import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
@@ -67,7 +67,7 @@ final class ServerCatalog implements Catalog {
     @Override
     public long startTime() {
         Directory directory = control.copy().latest();
-        return directory == null ? 0 : directory.origin().startTime();
+        return directory == null ? 0 : directory.provenance().startTime();
     }
 
     @Nullable
@@ -90,7 +90,7 @@ final class ServerCatalog implements Catalog {
     @Override
     public @Nullable ShareEntry share(String name) {
         Directory directory = control.copy().latest();
-        boolean serving = directory != null && directory.origin().phase() == Origin.Phase.SERVING;
+        boolean serving = directory != null && directory.provenance().phase() == Provenance.Phase.SERVING;
         return serving ? control.copy().shares().get(name) : null;
     }
 

@@ -9,7 +9,7 @@ import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
-import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.Provenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +55,7 @@ public final class Restorer {
 
     private void copy(List<String> names, BackupFile file) throws IOException {
         List<String> hidden =
-                names.stream().map(name -> Origin.RESTORING_PREFIX + name).toList();
+                names.stream().map(name -> Provenance.RESTORING_PREFIX + name).toList();
         Block block = file.nextBlock();
         for (int from = 0; from < hidden.size(); from += SHARES_AT_ONCE) {
             int to = Math.min(hidden.size(), from + SHARES_AT_ONCE);

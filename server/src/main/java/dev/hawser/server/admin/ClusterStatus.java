@@ -1,7 +1,7 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.gateway.GatewayReport;
 import java.util.List;
@@ -19,7 +19,7 @@ public record ClusterStatus(
         long directoryVersion,
         int replicas,
         int shares,
-        Origin.Phase phase,
+        Provenance.Phase phase,
         List<String> problems,
         boolean settled,
         List<ServerStatus> servers,

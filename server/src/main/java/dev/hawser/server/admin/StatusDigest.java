@@ -7,7 +7,7 @@ import dev.hawser.server.admin.ClusterStatus.SlowSubscriber;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
-import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewayReport;
@@ -43,7 +43,7 @@ final class StatusDigest {
                 directory.version(),
                 layout.replicas(),
                 directory.shares().count(),
-                directory.origin().phase(),
+                directory.provenance().phase(),
                 problems(),
                 isSettled(),
                 layout.members().stream().map(this::describe).toList(),
@@ -79,7 +79,7 @@ final class StatusDigest {
                                 .formatted(server.id(), reply.report().diskFailure()));
             }
         }
-        if (directory.origin().phase() != Origin.Phase.SERVING) {
+        if (directory.provenance().phase() != Provenance.Phase.SERVING) {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }
         return problems;

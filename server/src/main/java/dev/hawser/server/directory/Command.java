@@ -4,7 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.wire.Message;
-import dev.hawser.server.directory.Origin.Phase;
+import dev.hawser.server.directory.Provenance.Phase;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import java.util.List;
 
@@ -49,7 +49,7 @@ public sealed interface Command extends Message {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
-            directory.origin().admit(partOfRestore);
+            directory.provenance().admit(partOfRestore);
             return state.with(directory.with(
                     directory.shares().create(names, state.layout().groupCount())));
         }
@@ -168,10 +168,10 @@ public sealed interface Command extends Message {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
-            var restoring = new Origin(Phase.RESTORING, backup, time);
+            var restoring = new Provenance(Phase.RESTORING, backup, time);
             Refusal.unless(time < MAX_TIME, "no backup has the time %d", time);
             Refusal.unless(
-                    directory.shares().count() == 0 || directory.origin().equals(restoring),
+                    directory.shares().count() == 0 || directory.provenance().equals(restoring),
                     "this cluster already has shares; make a new one with 'hawser init --for-restore'");
             return state.with(directory.with(restoring));
         }
@@ -186,9 +186,9 @@ public sealed interface Command extends Message {
     record FinishRestore(long backup) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            Origin origin = state.directory().origin();
-            Refusal.unless(backup != 0 && origin.backup() == backup, "this backup is not being restored here");
-            return state.with(state.directory().with(new Origin(Phase.SERVING, backup, origin.startTime())));
+            Provenance provenance = state.directory().provenance();
+            Refusal.unless(backup != 0 && provenance.backup() == backup, "this backup is not being restored here");
+            return state.with(state.directory().with(new Provenance(Phase.SERVING, backup, provenance.startTime())));
         }
 
         @Override

@@ -10,35 +10,38 @@ import org.jspecify.annotations.Nullable;
  * One version of the directory. It is immutable, and every version has been committed by group 0, apart from the
  * first, which an operator wrote. So of two copies the higher version is simply the better.
  */
-public record Directory(long cluster, Secret secret, long version, Origin origin, Layout layout, Shares shares) {
+public record Directory(
+        long cluster, Secret secret, long version, Provenance provenance, Layout layout, Shares shares) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
     /** Returns the first version of a new cluster's directory. */
     public static Directory founded(Founding founding) {
-        var origin = new Origin(founding.forRestore() ? Origin.Phase.AWAITING_RESTORE : Origin.Phase.SERVING, 0, 0);
-        return new Directory(founding.cluster(), founding.secret(), 1, origin, Layout.founded(founding), Shares.NONE);
+        var provenance = new Provenance(
+                founding.forRestore() ? Provenance.Phase.AWAITING_RESTORE : Provenance.Phase.SERVING, 0, 0);
+        return new Directory(
+                founding.cluster(), founding.secret(), 1, provenance, Layout.founded(founding), Shares.NONE);
     }
 
-    Directory with(Origin next) {
-        return next.equals(origin) ? this : new Directory(cluster, secret, version + 1, next, layout, shares);
+    Directory with(Provenance next) {
+        return next.equals(provenance) ? this : new Directory(cluster, secret, version + 1, next, layout, shares);
     }
 
     Directory with(Layout next) {
-        return next.equals(layout) ? this : new Directory(cluster, secret, version + 1, origin, next, shares);
+        return next.equals(layout) ? this : new Directory(cluster, secret, version + 1, provenance, next, shares);
     }
 
     Directory with(Shares next) {
         return next.count() == shares.count()
                 ? this
-                : new Directory(cluster, secret, version + 1, origin, layout, next);
+                : new Directory(cluster, secret, version + 1, provenance, layout, next);
     }
 
     /** Encodes this version for someone who has its first shares. */
     public Slice encodeUpdate(int knownShares) {
         ByteWriter out = new ByteWriter().writeLong(cluster).writeVarint(version);
         secret.write(out);
-        origin.write(out);
+        provenance.write(out);
         layout.write(out);
         shares.write(out, knownShares);
         return out.toSlice();
@@ -50,11 +53,11 @@ public record Directory(long cluster, Secret secret, long version, Origin origin
         long cluster = in.readLong();
         long version = in.readVarint();
         Secret secret = Secret.read(in);
-        Origin origin = Origin.read(in);
+        Provenance provenance = Provenance.read(in);
         Layout layout = Layout.read(in);
         Shares shares = known.read(in);
         in.expectEnd();
-        return shares == null ? null : new Directory(cluster, secret, version, origin, layout, shares);
+        return shares == null ? null : new Directory(cluster, secret, version, provenance, layout, shares);
     }
 
     public void write(ByteWriter out) {

@@ -13,7 +13,7 @@ public record DirectoryState(Directory directory, long fencedThrough) {
 
     /** Returns a time that some server's clock has reached, and that no clock should be below after a restart. */
     public long timeReached() {
-        return Math.max(directory.origin().startTime(), fencedThrough);
+        return Math.max(directory.provenance().startTime(), fencedThrough);
     }
 
     Layout layout() {

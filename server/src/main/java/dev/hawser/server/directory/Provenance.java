@@ -10,7 +10,7 @@ import dev.hawser.kernel.wire.Problem;
  * @param backup names the backup that the cluster is restored from, or is 0
  * @param startTime cluster time is never below this, which is the backup's time
  */
-public record Origin(Phase phase, long backup, long startTime) {
+public record Provenance(Phase phase, long backup, long startTime) {
     /** How far a restore has come. */
     public enum Phase {
         SERVING,
@@ -38,7 +38,7 @@ public record Origin(Phase phase, long backup, long startTime) {
         out.writeEnum(phase).writeLong(backup).writeVarint(startTime);
     }
 
-    static Origin read(ByteReader in) {
-        return new Origin(in.readEnum(Phase.values()), in.readLong(), in.readVarint());
+    static Provenance read(ByteReader in) {
+        return new Provenance(in.readEnum(Phase.values()), in.readLong(), in.readVarint());
     }
 }

@@ -8,7 +8,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Founding;
-import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
 import java.io.IOException;
 import java.util.List;
@@ -186,7 +186,7 @@ class DirectoryTest {
         var site = Site.ofThree();
         long backupTime = Micros.ofSeconds(1_000_000);
         site.admin("begin-restore", Order.forBackup(5, backupTime));
-        List<ShareEntry> yard = site.create(1, Origin.RESTORING_PREFIX + "yard");
+        List<ShareEntry> yard = site.create(1, Provenance.RESTORING_PREFIX + "yard");
 
         assertThatThrownBy(() -> site.find(2, "yard")).hasMessageContaining("hawser restore");
         assertThatThrownBy(() -> site.create(2, "berth")).hasMessageContaining("hawser restore");
@@ -198,6 +198,7 @@ class DirectoryTest {
 
         assertThat(site.find(3, "yard")).isEqualTo(yard);
         assertThat(site.fence(3, backupTime)).isEqualTo(6);
-        assertThatThrownBy(() -> site.find(3, Origin.RESTORING_PREFIX + "yard")).hasMessageContaining("no restore");
+        assertThatThrownBy(() -> site.find(3, Provenance.RESTORING_PREFIX + "yard"))
+                .hasMessageContaining("no restore");
     }
 }

@@ -4,7 +4,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
-import dev.hawser.server.directory.Origin;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
@@ -28,10 +28,10 @@ public final class ShareFinder {
 
     public void find(List<String> asked, boolean create, Answer<List<ShareEntry>> answer) {
         boolean partOfRestore =
-                !asked.isEmpty() && asked.stream().allMatch(name -> name.startsWith(Origin.RESTORING_PREFIX));
+                !asked.isEmpty() && asked.stream().allMatch(name -> name.startsWith(Provenance.RESTORING_PREFIX));
         List<String> names = partOfRestore
                 ? asked.stream()
-                        .map(name -> name.substring(Origin.RESTORING_PREFIX.length()))
+                        .map(name -> name.substring(Provenance.RESTORING_PREFIX.length()))
                         .toList()
                 : asked;
         Directory known = copy.latest();
@@ -48,14 +48,14 @@ public final class ShareFinder {
             return;
         }
         Answer<Directory> lookUp = reading(answer, directory -> {
-            directory.origin().admit(partOfRestore);
+            directory.provenance().admit(partOfRestore);
             return names.stream()
                     .map(name -> existing(directory.shares().get(name), "'" + name + "'"))
                     .toList();
         });
         if (create && !missing.isEmpty()) {
             client.submit(new Command.CreateShares(missing, partOfRestore), lookUp);
-        } else if (known != null && missing.isEmpty() && known.origin().phase() == Origin.Phase.SERVING) {
+        } else if (known != null && missing.isEmpty() && known.provenance().phase() == Provenance.Phase.SERVING) {
             lookUp.accept(known);
         } else {
             client.refresh(lookUp);
@@ -78,7 +78,7 @@ public final class ShareFinder {
 
     public void list(String prefix, Answer<List<ShareEntry>> answer) {
         client.refresh(reading(answer, directory -> {
-            directory.origin().admit(false);
+            directory.provenance().admit(false);
             return directory.shares().withPrefix(prefix);
         }));
     }
