@@ -89,6 +89,11 @@ Creating and deleting 1,000 objects a round under new keys of 900 bytes, with de
 The first two drafts of `EndlessDeletesTest` failed, and were wrong: one guessed at absolute sizes under load, and the other took the disk's size before the
 log had reached the 256 MB that it may keep for a quiet group.
 
+The third draft passed, but a second reader found it weak. Outcomes and short deleted keys are too small to show in 80 MB of slack, and the heap's baseline
+was taken after the disk test had filled it. The test now measures a fresh heap, waits for an outcome to expire, and demands a checkpoint without the deleted keys.
+It judges the disk that remains rather than its peak, which depends on how late a checkpoint is. Three planted faults were each caught: a store that keeps
+its deletes (heap and checkpoint), a gateway that does (heap), and a ledger that drops nothing (outcome).
+
 ## Hostile sessions
 
 | What | Bound | What remains |

@@ -1,25 +1,39 @@
 package dev.hawser.torture.promises;
 
-import static dev.hawser.torture.rig.Patience.run;
-import static org.assertj.core.api.Assertions.assertThat;
+import static dev.hawser.torture.rig.Patience.eventually;
 
 import dev.hawser.Hawser;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
 import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.ServerProcess;
-import dev.hawser.torture.rig.Patience;
 import dev.hawser.torture.rig.Rig;
 import java.io.File;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Objects are created and deleted for ever, each under a new key. Once the retentions have passed, nothing is left. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EndlessDeletesTest {
     /** Room for the log since the last checkpoint, and for the latest commits. */
     private static final long SLACK_BYTES = 80 << 20;
+
+    /** Room for the 1 MB of tickets that are alive at once, but not for 9 MB of deleted keys. */
+    private static final long CHECKPOINT_LIMIT_BYTES = 4 << 20;
 
     @RegisterExtension
     static final Rig RIG = new Rig(ClusterPlan.servers(1)
@@ -38,29 +52,51 @@ class EndlessDeletesTest {
 
     private int rounds;
 
+    /** Runs first, as whatever another test had left in the heap would raise the limit. */
     @Test
+    @Order(1)
     void deletedKeysLeaveTheHeap() {
         long limit = server.liveHeapBytes() + SLACK_BYTES;
 
         // The keys come to 54 MB, and store and gateway each remember a delete twice.
-        for (int round = 0; round < 60; round++) {
-            createAndDelete(1_000, "k".repeat(900), new Ticket(new byte[0]));
-        }
+        createAndDeleteLongKeys(60);
 
-        long giveUpNanos = System.nanoTime() + Patience.LIMIT.toNanos();
-        long heap = server.liveHeapBytes();
-        while (heap >= limit && System.nanoTime() < giveUpNanos) {
-            heap = server.liveHeapBytes();
-        }
-        assertThat(heap).isLessThan(limit);
+        eventually("the heap is under " + limit + " bytes", () -> server.liveHeapBytes() < limit);
+    }
+
+    /** An outcome is a few bytes, which no size would show. But a commit resolves as such while its record is there. */
+    @Test
+    @Order(2)
+    void outcomesAreForgotten() {
+        TransactionId id = commit(tx -> tickets.put(tx, "once", new Ticket(new byte[0])));
+
+        eventually("the outcome expires", () -> hawser.resolve(id) instanceof Resolution.Expired);
     }
 
     @Test
-    void deletedObjectsLeaveTheDisk() {
+    @Order(3)
+    void deletedObjectsAndKeysLeaveTheDisk() {
+        createAndDeleteLongKeys(10);
         // The log keeps up to 256 MB for a quiet group's sake, so it reaches its full size only after that.
-        long mostAtFirst = mostDiskBytesWhileWriting(400);
+        long limit = mostDiskBytesWhileWriting(400) + SLACK_BYTES;
 
-        assertThat(mostDiskBytesWhileWriting(200)).isLessThan(mostAtFirst + SLACK_BYTES);
+        mostDiskBytesWhileWriting(200);
+
+        // The log outgrows its size for as long as a checkpoint is late, so only what remains is judged.
+        eventually(
+                "the disk is under " + limit + " bytes",
+                () -> diskBytes(server.dataFolder().toFile()) < limit);
+        eventually("a checkpoint is rid of the deleted keys", () -> {
+            mostDiskBytesWhileWriting(10);
+            long bytes = checkpointBytes();
+            return bytes > 0 && bytes < CHECKPOINT_LIMIT_BYTES;
+        });
+    }
+
+    private void createAndDeleteLongKeys(int thousands) {
+        for (int round = 0; round < thousands; round++) {
+            createAndDelete(1_000, "k".repeat(900), new Ticket(new byte[0]));
+        }
     }
 
     private long mostDiskBytesWhileWriting(int megabytes) {
@@ -78,8 +114,26 @@ class EndlessDeletesTest {
         List<String> keys = IntStream.range(0, count)
                 .mapToObj(key -> round + "/" + key + padding)
                 .toList();
-        run(hawser, tx -> keys.forEach(key -> tickets.put(tx, key, ticket)));
-        run(hawser, tx -> keys.forEach(key -> tickets.delete(tx, key)));
+        commit(tx -> keys.forEach(key -> tickets.put(tx, key, ticket)));
+        commit(tx -> keys.forEach(key -> tickets.delete(tx, key)));
+    }
+
+    /** With retentions this short, a stall can leave an outcome unknown. These writes are safe to repeat. */
+    private TransactionId commit(Consumer<Transaction> body) {
+        Deque<Outcome<Boolean>> outcomes = new ArrayDeque<>();
+        eventually("the transaction commits", () -> {
+            outcomes.push(hawser.tryTransact(TransactionOptions.DEFAULT, tx -> {
+                body.accept(tx);
+                return true;
+            }));
+            return outcomes.getFirst() instanceof Outcome.Committed;
+        });
+        return outcomes.getFirst().id();
+    }
+
+    private long checkpointBytes() {
+        File[] files = server.dataFolder().toFile().listFiles((folder, name) -> name.matches("group-1-.*checkpoint"));
+        return Stream.of(Objects.requireNonNull(files)).mapToLong(File::length).sum();
     }
 
     /** Files come and go meanwhile, and one that has gone counts as empty. */
