@@ -23,7 +23,8 @@ public sealed interface Outcome<T extends @Nullable Object> {
     /**
      * It is durable, and will never be lost.
      *
-     * @param time its place in the serial order: a snapshot holds it if the snapshot's time is at least this
+     * @param time its place in the serial order: a snapshot holds it if the snapshot's time is at least this. If it
+     *     was in doubt, it joins snapshots at a later time, and until then they cannot read the objects that it writes
      * @param attempts how many times the body ran
      * @param inView whether this process's view holds it; false only with {@link TransactionOptions#untilDurable}, or if
      *     the view could not catch up by the deadline
