@@ -5,7 +5,6 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -15,11 +14,6 @@ public record Secret(long high, long low) {
     public static final Secret NONE = new Secret(0, 0);
 
     private static final String ALGORITHM = "HmacSHA256";
-
-    public static Secret random() {
-        var random = new SecureRandom();
-        return new Secret(random.nextLong(), random.nextLong());
-    }
 
     /** Returns the number that the ids of a token's subject carry. Nobody can search for a subject with another's. */
     public int ownerOf(String subject) {

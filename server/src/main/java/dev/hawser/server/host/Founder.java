@@ -32,9 +32,10 @@ public final class Founder {
                         members.put(id, new Member(id, address, true, true, zones.getOrDefault(id, ""))));
         members.put(config.id(), config.member());
         try {
-            long cluster = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-            var founding =
-                    new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore, Secret.random());
+            var random = new SecureRandom();
+            long cluster = random.nextLong(1, Long.MAX_VALUE);
+            var secret = new Secret(random.nextLong(), random.nextLong());
+            var founding = new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore, secret);
             try (FileDisk disk = FileDisk.lock(config.data())) {
                 Server.found(disk, founding);
             }
