@@ -15,7 +15,6 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [cache-misses](cache-misses.md) | How are trees made fast when they do not fit the cache? |
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
-| [typescript-client](typescript-client.md) | How does a browser get the same promises? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
@@ -23,6 +22,10 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
 | [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
 | [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |
+| **Speed on one machine** | |
+| [baseline](baseline.md) | How fast was the first whole version? |
+| [groups](groups.md) | One group, or several? |
+| [collector](collector.md) | Which collector, and why does a cold start fall behind? |
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |

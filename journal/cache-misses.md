@@ -30,3 +30,6 @@ because a split now unpacks its keys.
 The first prefetch disappointed for a reason that the source does not show. `(Node) slots[i]` loads the child's header to check the cast, and so does a store into a `Node[]`. That
 miss sat in the loop with the binary search, whose mispredicted branches kept the processor from running ahead, and it was 23% of the profile. The walks now stand in an `Object[]`, and
 the first load from each node has a loop of its own.
+
+**End to end it did not show.** `moves` gave 53,000 to 58,000 commits a second before and 51,000 to 52,000 after, in single runs on different hosts and with other changes between. Its
+trees are small and its sections short, and there the second search costs about what the misses saved: applying was 39% of the client's loop before and 36% after. `peak`, with its large cold trees, was not compared.

@@ -39,6 +39,9 @@ seconds after 20 of warm-up, timed by the wall clock with collector pauses inclu
   every gateway that holds the share, so it does not shrink as gateways are added. It runs in slices of 128 changes, so that a feed never waits long behind it.
 - With five million objects in the bases, the default collector, on three threads, paused for 113 to 126 ms on average. A gateway needs a concurrent one.
 
+The beat's effect on the whole system is still unmeasured. With `peak --scale 0.1` on 16 cores and the 20 ms beat, a commit was visible 9 ms after its confirmation at the median. Runs at 5 and 50 ms both
+fell behind in their warm-up and were cut off before their report, so they say nothing of the beat.
+
 Not tried: folding on a thread of its own, and sending `Want` together with the attempt rather than after its verdict.
 
 ## Traps

@@ -1,0 +1,33 @@
+# The collector, and the first touch of memory
+
+## The problem
+
+On a quiet machine, `peak --scale 0.25` fell behind in its first seconds and never caught up, and `moves` had elections without a fault. Three causes were found.
+
+- **Page faults.** In these virtual machines the first touch of memory is slow without huge pages. ZGC keeps its heap in shared memory, for which huge pages were off, as they mostly are. G1 and Shenandoah get them on request.
+- **Compiling.** Eight drivers and three servers each compile the same code as the load sets in. Compiler threads, and threads that had ended and were most likely compilers too, took about 10 of the 32 cores for 10 s.
+- **Survivors.** A changed object lives until its next change, so much of what a client allocates survives a young collection.
+
+## Options
+
+Single short runs on JDK 25. G1 (with a goal of 10 ms) and generational Shenandoah had huge pages, compact headers and a large first heap; ZGC had the defaults. So this compares set-ups, not collectors alone.
+
+| | ZGC | G1 | Shenandoah |
+|---|---|---|---|
+| `moves`, commits/s | 42,647 | 57,854; 51,606 | 52,933; 51,376 |
+| Elections in those | 5 | 0 | 0 |
+| Servers' pauses over a `peak` run with its loading, median / longest | not logged | 17 / 299 ms | 0.1 / 11 to 15 ms |
+| Drivers' pauses, median / longest | not logged | 23 to 30 / 42 to 249 ms | 0.1 / 9 to 19 ms; once 799 ms, with 3 collector threads |
+| `peak --scale 0.25` with two drivers | still opening its shares after 90 s | carried the rate for 20 s | carried it in one run of three |
+
+G1 does not meet its goal here, and its pauses were the p99 (43 ms) of the run at half the rate. Shenandoah does not pause, but its collector threads take cores that the machine does not have to spare.
+
+Keeping values off the heap was not built. Snapshots share values and need no closing, so only the collector knows when a value is free.
+
+## The choice
+
+For a large run on its own cluster, `hawser bench` uses one driver for each 16 cores, and fixed heaps that are touched beforehand (`WarmHeaps`). `hawser server` keeps ZGC, since the fault runs were made with it, and a
+fixed heap needs a size that only the operator knows. Where page faults are slow, give a server:
+
+    HAWSER_JAVA_OPTS="-Xms8g -Xmx8g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages
+        -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UseCompactObjectHeaders"
