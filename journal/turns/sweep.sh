@@ -11,7 +11,8 @@ for writers in "$@"; do
   python3 - "$json" "$mode" "$writers" <<'PYTHON'
 import json, sys
 run = json.load(open(sys.argv[1]))
+run.setdefault("jain", 1)  # The report has none for a single writer.
 keys = ["commitsPerSecond", "jain", "attemptsPerCommit", "maxWaitMs", "unfinished", "violations"]
-print(*sys.argv[2:], *(run[key] for key in keys), sep=",")
+print(*sys.argv[2:], *(run.get(key, "") for key in keys), sep=",")
 PYTHON
 done
