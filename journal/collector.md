@@ -17,8 +17,8 @@ Single short runs on JDK 25. G1 (with a goal of 10 ms) and generational Shenando
 | `moves`, commits/s | 42,647 | 57,854; 51,606 | 52,933; 51,376 |
 | Elections in those | 5 | 0 | 0 |
 | Servers' pauses over a `peak` run with its loading, median / longest | not logged | 17 / 299 ms | 0.1 / 11 to 15 ms |
-| Drivers' pauses, median / longest | not logged | 23 to 30 / 42 to 249 ms | 0.1 / 9 to 19 ms; once 799 ms, with 3 collector threads |
-| `peak --scale 0.25` with two drivers | still opening its shares after 90 s | carried the rate for 20 s | carried it in one run of three |
+| Drivers' pauses, median / longest | not logged | 23 to 30 / 42 to 249 ms | 0.1 / 9 to 19 ms; with only 3 collector threads, up to 1,344 ms |
+| `peak --scale 0.25` with two drivers | still opening its shares after 90 s | nothing unfinished in one run of two | in one of four |
 
 G1 does not meet its goal here, and its pauses were the p99 (43 ms) of the run at half the rate. Shenandoah does not pause, but its collector threads take cores that the machine does not have to spare.
 
