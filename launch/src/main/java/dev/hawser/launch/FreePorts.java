@@ -3,6 +3,9 @@ package dev.hawser.launch;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -12,7 +15,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class FreePorts {
     private static final int FIRST = 10_000;
-    private static final int COUNT = 22_000;
+    private static final int USUAL_COUNT = 22_000;
+    private static final int LEAST_COUNT = 1_000;
+    private static final int COUNT = countBelowOutgoingPorts();
     private static final AtomicInteger CURSOR =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(COUNT));
 
@@ -31,6 +36,16 @@ public final class FreePorts {
 
     static String loopback(int port) {
         return "127.0.0.1:" + port;
+    }
+
+    /** Linux usually starts outgoing ports at 32768, but some machines are set to start them much lower. */
+    private static int countBelowOutgoingPorts() {
+        try (var range = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), StandardCharsets.US_ASCII)) {
+            int count = range.hasNextInt() ? range.nextInt() - FIRST : USUAL_COUNT;
+            return count >= LEAST_COUNT ? Math.min(count, USUAL_COUNT) : USUAL_COUNT;
+        } catch (IOException notLinux) {
+            return USUAL_COUNT;
+        }
     }
 
     private static boolean isFree(int port) {
