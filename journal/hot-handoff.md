@@ -24,7 +24,7 @@ whose network is noisy. The steps were timed with temporary probes in the leader
 Several changes share a row, because each run took three minutes on 250 cores. Their separate effects are known only
 where the probes show them:
 
-| Step of a handoff, median ms | At 82 a second | Last row |
+| Step of a handoff, median ms | Second row | Last row |
 |---|---|---|
 | attempt arrives, until applied | 4.4 | 2.3 |
 | grant leaves, until the next attempt arrives | 6.6 | 4.6 |
@@ -65,4 +65,4 @@ Not built:
 - **Handing on a value before it is durable** would take replication out of the handoff. A body could then see a commit
   that is later lost, so we rejected it.
 
-On a network with round trips of 0.2 ms, the same steps add up to under 3 ms.
+On a network with round trips of 0.2 ms, the same steps should add up to under 3 ms. That is an estimate.

@@ -14,7 +14,8 @@ could not see, and we asked it two ways: by planting bugs, and by measuring cove
 | with an operator, ambushes and rushes | 17,000 | 3,238,965 | 275,621 | 11 | bug 5; the rest were the simulation's own |
 | with coarse clocks, blobs and footraces | 15,000 | 3,504,654 | 242,078 | 1 | bug 6 |
 | after changes for speed | 8,000 | 1,838,672 | 130,921 | 4 | the model |
-| last | 2,500 | 576,475 | 41,893 | 0 | |
+| after those | 2,500 | 576,475 | 41,893 | 0 | |
+| seeds 1 to 100,000, on `476c298` | 100,000 | 24,034,058 | 1,618,546 | 0 | |
 
 The last sweeps ran 8 seeds a second on each thread, each about 7.5 simulated seconds with 230 commits and 17 faults.
 
