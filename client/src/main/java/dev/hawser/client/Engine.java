@@ -119,7 +119,7 @@ final class Engine implements Connection.Listener, Views.Listener {
 
     @Override
     public void onDrained() {
-        calls.sendUnsent();
+        calls.onDrained();
     }
 
     @Override

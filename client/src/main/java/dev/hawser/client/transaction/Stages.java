@@ -1,0 +1,131 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
+import dev.hawser.client.connection.Connection;
+import dev.hawser.client.transaction.Call.Stage;
+import dev.hawser.client.view.Views;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.ToGateway;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls in progress. Each change of a call's {@link Stage} is made here, so that every queue hears of it. */
+final class Stages {
+    final Sender sender;
+    final Lines lines = new Lines(this::onAtFrontOfLine);
+    final Crowds crowds;
+    final ViewWaits viewWaits = new ViewWaits();
+
+    private final Loop loop;
+    private final Connection connection;
+    private final TransactionIds ids;
+
+    /** In order of arrival, and so of {@link Call#earliestTime}. */
+    private final Map<TxId, Call> byId = new LinkedHashMap<>();
+
+    Stages(Loop loop, Connection connection, Views views, TransactionIds ids, Door door) {
+        this.loop = loop;
+        this.connection = connection;
+        this.ids = ids;
+        sender = new Sender(connection, views, door);
+        crowds = new Crowds(door);
+    }
+
+    /** Counts the call as in progress, and tells whether it is new. */
+    boolean add(Call call) {
+        return byId.putIfAbsent(call.id, call) == null;
+    }
+
+    int count() {
+        return byId.size();
+    }
+
+    /** Returns the calls, oldest first, in a list that their ending leaves alone. */
+    List<Call> all() {
+        return List.copyOf(byId.values());
+    }
+
+    @Nullable
+    Call oldest() {
+        return byId.isEmpty() ? null : byId.values().iterator().next();
+    }
+
+    @Nullable
+    Call find(TxId id) {
+        return byId.get(id);
+    }
+
+    /** Returns the call that is waiting for an answer to this attempt, if any is. */
+    @Nullable
+    Call answered(TxId id, int attempt) {
+        Call call = byId.get(id);
+        return call != null
+                        && call.stage == Stage.SENT
+                        && call.submission().attempt.number() == attempt
+                ? call
+                : null;
+    }
+
+    void enter(Call call, Stage next) {
+        long now = loop.nowMicros();
+        sender.onStage(call, next, now);
+        crowds.onStage(call, next, now);
+        viewWaits.onStage(call, next);
+        call.stage = next;
+        call.stageSinceMicros = now;
+    }
+
+    void runAgain(Call call) {
+        enter(call, Stage.RUNNING);
+        call.draft = null;
+        call.caller.runAgain();
+    }
+
+    boolean endIfRefused(Call call) {
+        Ending refusal = Setbacks.refusalOf(call, connection);
+        if (refusal != null) {
+            end(call, refusal);
+        }
+        return refusal != null;
+    }
+
+    /** Ends a call now, with all that is known of it. */
+    void giveUp(Call call) {
+        if (call.stage == Stage.DONE) {
+            return;
+        }
+        Ending ending = Setbacks.lastWord(call, connection);
+        if (ending.outcome() instanceof Outcome.Unknown) {
+            ids.onUnknown(call.id, loop.random());
+        }
+        end(call, ending);
+    }
+
+    void end(Call call, Ending ending) {
+        enter(call, Stage.DONE);
+        byId.remove(call.id);
+        release(call);
+        sender.release(call);
+        call.report(ending);
+    }
+
+    /** Lets go of the lines and the turn that the call holds. */
+    void release(Call call) {
+        lines.leave(call);
+        if (call.turn != null && call.turn.end()) {
+            connection.send(new ToGateway.EndTurn(call.id));
+        }
+    }
+
+    /** Its old rank would put it ahead of other processes, which have waited at the leader while this one had its turn. */
+    private void onAtFrontOfLine(Call call) {
+        call.rank = 0;
+        if (connection.state() != ConnectionState.CLOSED) {
+            runAgain(call);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.connection.Alarm;
+import dev.hawser.client.view.ShareHandle;
+import dev.hawser.client.view.Views;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+
+/** Looks at every call now and then, which stands in for a timer each: deadlines, repeats, and waits that have ended. */
+final class Sweeper {
+    private static final long SWEEP_MICROS = Micros.ofMillis(50);
+    private static final long LEAST_SWEEP_GAP_MICROS = Micros.ofMillis(5);
+
+    /** How long a rerun may keep the process's other calls waiting in line. */
+    private static final long SLOW_RUN_MICROS = Micros.ofMillis(250);
+
+    private final Loop loop;
+    private final Views views;
+    private final Stages stages;
+    private final Dispatcher dispatcher;
+    private final Alarm alarm;
+
+    Sweeper(Loop loop, Views views, Stages stages, Dispatcher dispatcher) {
+        this.loop = loop;
+        this.views = views;
+        this.stages = stages;
+        this.dispatcher = dispatcher;
+        alarm = new Alarm(loop, this::sweep);
+    }
+
+    void onNewCall(Call call, long nowMicros) {
+        alarm.ringBy(Math.min(call.deadlineMicros, nowMicros + SWEEP_MICROS));
+    }
+
+    void stop() {
+        alarm.cancel();
+    }
+
+    private void sweep() {
+        long now = loop.nowMicros();
+        long next = now + SWEEP_MICROS;
+        for (Call call : stages.all()) {
+            if (now >= call.deadlineMicros) {
+                stages.giveUp(call);
+            } else {
+                next = Math.min(next, call.deadlineMicros);
+                tend(call, now);
+            }
+        }
+        stages.viewWaits.forgetEnded();
+        dispatcher.sendUnsent();
+        if (stages.count() > 0) {
+            alarm.ringBy(Math.max(next, now + LEAST_SWEEP_GAP_MICROS));
+        }
+    }
+
+    private void tend(Call call, long now) {
+        switch (call.stage) {
+            case RUNNING -> {
+                if (now - call.stageSinceMicros > SLOW_RUN_MICROS) {
+                    stages.lines.leave(call);
+                    stages.sender.setTakesRoom(call, false);
+                }
+            }
+            case SENT -> {
+                if (!(call.submission().attempt.writesNothing() && stages.endIfRefused(call))) {
+                    stages.sender.resendIfDue(call, now);
+                }
+            }
+            case UNSENT, IN_LINE, AWAITING_TURN, HELD_BACK -> stages.endIfRefused(call);
+            case IN_DOUBT -> {
+                if (!ViewWaits.isInDoubt(views.latest(), call.contested)) {
+                    stages.runAgain(call);
+                }
+            }
+            case COMMITTED -> {
+                if (call.submission().shares.stream().allMatch(ShareHandle::isClosed)) {
+                    stages.giveUp(call);
+                }
+            }
+            case AWAITING_CHANGE, DONE -> {}
+        }
+    }
+}
