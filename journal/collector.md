@@ -26,8 +26,9 @@ Keeping values off the heap was not built. Snapshots share values and need no cl
 
 ## The choice
 
-For a large run on its own cluster, `hawser bench` uses one driver for each 16 cores, and fixed heaps that are touched beforehand (`WarmHeaps`). `hawser server` keeps ZGC, since the fault runs were made with it, and a
-fixed heap needs a size that only the operator knows. Where page faults are slow, give a server:
+For a large run on its own cluster, `hawser bench` uses one driver for each 16 cores, and fixed heaps that are touched beforehand (`WarmHeaps`).
 
-    HAWSER_JAVA_OPTS="-Xms8g -Xmx8g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages
-        -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UseCompactObjectHeaders"
+At first `hawser server` kept a growing ZGC heap, since a fixed heap needs a size that only the operator knows. So no documented setting gave the documented figures. Now the size is the setting `memory`, and
+`FixedHeap` derives the rest: ZGC where shared memory has huge pages, as in the runs on many machines, and else Shenandoah, as in those on one. The benchmark's own servers use the same setting.
+
+The size must be known before the JVM starts. The launcher could pick it out of the file with `sed`, but that would be a second parser of TOML and of the flags, with a second copy of the rules above. It runs a small JVM first instead.

@@ -44,9 +44,9 @@ final class LocalClusterOptions {
     }
 
     LocalCluster start(WarmHeaps heaps) {
-        ClusterPlan plan = ClusterPlan.servers(servers)
-                .gateways(gateways)
-                .jvmOptions(heaps.forServers(jvmOptions).toArray(String[]::new));
+        ClusterPlan plan =
+                ClusterPlan.servers(servers).gateways(gateways).jvmOptions(jvmOptions.toArray(String[]::new));
+        heaps.applyTo(plan);
         if (replicas != null) {
             plan.replicas(replicas);
         }

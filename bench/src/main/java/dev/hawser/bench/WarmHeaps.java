@@ -2,6 +2,7 @@ package dev.hawser.bench;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.hawser.bench.workload.Workload;
+import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Jdk;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class WarmHeaps {
     private static final int SERVER_KIB_PER_CONTAINER = 6;
 
     private final long serverMib;
+    private final boolean suitable;
     private final List<String> options;
 
     WarmHeaps(Workload workload, int servers) {
@@ -26,12 +28,15 @@ final class WarmHeaps {
                 .mapToLong(process -> workload.sharesOf(process).size())
                 .sum();
         long neededMib = servers * serverMib + copies * workload.heapMibPerShare();
-        boolean suitable = workload.containers() >= LEAST_CONTAINERS && neededMib <= machineMib() * 3 / 4;
+        suitable = workload.containers() >= LEAST_CONTAINERS && neededMib <= machineMib() * 3 / 4;
         options = suitable ? Jdk.newest().warmHeapOptions() : List.of();
     }
 
-    List<String> forServers(List<String> given) {
-        return appliesBeside(given) ? join(join(options, List.of("-Xmx" + serverMib + "m")), given) : given;
+    /** Gives the servers the {@code memory} setting, as an operator would. */
+    void applyTo(ClusterPlan plan) {
+        if (suitable) {
+            plan.setting("memory", serverMib + "m");
+        }
     }
 
     List<String> forDrivers(List<String> given) {

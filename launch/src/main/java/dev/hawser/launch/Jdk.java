@@ -11,8 +11,11 @@ import java.util.stream.Stream;
 
 /** An installed JDK. The {@code hawser} script chooses and sets one up by the same rules. */
 public record Jdk(Path home, int version) {
+    static final String ZGC = "-XX:+UseZGC";
+    static final List<String> SHENANDOAH =
+            List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational", "-XX:+UseCompactObjectHeaders");
+
     private static final Pattern VERSION = Pattern.compile("^JAVA_VERSION=\"(\\d+)", Pattern.MULTILINE);
-    private static final Path HUGE_PAGES_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
     /** Returns the JDK in {@code HAWSER_JAVA_HOME}, or else the newest in the usual places. */
     public static Jdk newest() {
@@ -40,26 +43,25 @@ public record Jdk(Path home, int version) {
         if (version < 21) {
             return List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
         }
-        return version < 23 ? List.of("-XX:+UseZGC", "-XX:+ZGenerational") : List.of("-XX:+UseZGC");
+        return version < 23 ? List.of(ZGC, "-XX:+ZGenerational") : List.of(ZGC);
     }
 
     /**
      * Returns options that claim the whole heap at the start, in huge pages, or none if that cannot be had here. ZGC keeps
-     * its heap in shared memory, for which Linux mostly has huge pages off. Oracle's builds lack Shenandoah.
+     * its heap in shared memory, for which Linux mostly has huge pages off.
      */
     public List<String> warmHeapOptions() {
-        boolean hasShenandoah = version >= 25 && !read(home.resolve("release")).contains("Oracle");
-        String hugePages = read(HUGE_PAGES_SETTING);
-        if (!hasShenandoah || hugePages.isEmpty() || hugePages.contains("[never]")) {
+        if (!hasShenandoah() || HugePages.ofThisMachine() == HugePages.NEVER) {
             return List.of();
         }
-        return List.of(
-                "-XX:+UseShenandoahGC",
-                "-XX:ShenandoahGCMode=generational",
-                "-XX:+UseCompactObjectHeaders",
-                "-XX:+UseTransparentHugePages",
-                "-XX:InitialRAMPercentage=100",
-                "-XX:+AlwaysPreTouch");
+        var options = new ArrayList<>(SHENANDOAH);
+        options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
+        return options;
+    }
+
+    /** Tells whether there is a generational Shenandoah. Oracle's builds lack it. */
+    boolean hasShenandoah() {
+        return version >= 25 && !read(home.resolve("release")).contains("Oracle");
     }
 
     public static boolean namesCollector(String option) {
@@ -85,7 +87,7 @@ public record Jdk(Path home, int version) {
     }
 
     /** Returns a file's text, which is empty if it cannot be read. */
-    private static String read(Path file) {
+    static String read(Path file) {
         try {
             return Files.readString(file);
         } catch (IOException missing) {

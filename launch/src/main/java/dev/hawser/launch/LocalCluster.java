@@ -1,7 +1,6 @@
 package dev.hawser.launch;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import dev.hawser.server.host.config.Memory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +109,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private ServerProcess adopt(int id) {
-        List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib() + "m"));
+        // Trials and tests mostly need little, so their heaps grow unless the configuration says otherwise.
+        Memory memory = folder.config(id).memory();
+        List<String> options = new ArrayList<>(
+                memory.given()
+                        ? FixedHeap.options(Jdk.newest(), memory.mib(), plan.jvmOptions)
+                        : List.of("-Xmx" + heapMib() + "m"));
         options.addAll(plan.jvmOptions);
         var server = new ServerProcess(folder, id, options, detached);
         servers.add(server);
@@ -119,10 +123,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Shares half of the machine among the servers, each of which would otherwise count on a quarter. */
     private long heapMib() {
-        long machineMib =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+
         return Math.max(
                 MIN_HEAP_MIB,
-                Math.min(MAX_HEAP_MIB, machineMib / 2 / folder.ids().size()));
+                Math.min(MAX_HEAP_MIB, Memory.machineMib() / 2 / folder.ids().size()));
     }
 }

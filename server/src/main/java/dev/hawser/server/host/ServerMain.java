@@ -46,11 +46,12 @@ public final class ServerMain {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt.accept(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "hawser-stop"));
         log.info(
-                "Server {} listens on {} {} security, with its data in {}",
+                "Server {} listens on {} {} security, with its data in {} and a heap of {} MiB",
                 config.id(),
                 config.listen(),
                 config.security() == null ? "without" : "with",
-                config.data());
+                config.data(),
+                Runtime.getRuntime().maxMemory() >> 20);
         Thread.currentThread().join();
     }
 }

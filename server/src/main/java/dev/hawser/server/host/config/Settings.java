@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -84,6 +85,15 @@ final class Settings {
                     return number >= min && number <= max ? number : null;
                 })
                 .orElse(otherwise);
+    }
+
+    Optional<Long> mebibytes(String key) {
+        return parse(key, "a size such as \"8g\" or \"512m\"", value -> {
+            String size = value.content().toString().toLowerCase(Locale.ROOT);
+            return size.matches("\\d{1,9}[mg]")
+                    ? Long.parseLong(size.substring(0, size.length() - 1)) * (size.endsWith("g") ? 1024 : 1)
+                    : null;
+        });
     }
 
     boolean flag(String key) {

@@ -57,6 +57,15 @@ class ServerConfigTest {
                 .hasMessageContainingAll("'security.certificate' is missing", "must be an https:// address");
     }
 
+    @Test
+    void memoryIsASizeThatTheMachineHas() throws IOException {
+        assertThat(load(MINIMAL + "memory = '1g'", Map.of()).memory()).isEqualTo(new Memory(1024, true));
+        assertThat(Memory.from(new Settings(null, Map.of()), 16_384)).isEqualTo(new Memory(4096, false));
+        assertThatThrownBy(() -> load(MINIMAL + "memory = 8", Map.of())).hasMessageContaining("a size such as");
+        assertThatThrownBy(() -> load(MINIMAL + "memory = '999999g'", Map.of()))
+                .hasMessageContaining("this machine has");
+    }
+
     private ServerConfig load(String toml, Map<String, String> flags) throws IOException {
         return ServerConfig.load(Files.writeString(folder.resolve("hawser.toml"), toml), flags);
     }

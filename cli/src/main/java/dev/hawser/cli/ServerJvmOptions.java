@@ -1,0 +1,31 @@
+package dev.hawser.cli;
+
+import dev.hawser.launch.FixedHeap;
+import dev.hawser.launch.Jdk;
+import dev.hawser.server.host.config.StartupException;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+
+/**
+ * Prints the JVM options for {@code hawser server} with the given arguments. The launcher runs it first, as the heap that
+ * the configuration asks for must be known before the server's JVM starts.
+ */
+public final class ServerJvmOptions {
+    private ServerJvmOptions() {}
+
+    public static void main(String[] arguments) {
+        String given = Objects.requireNonNullElse(System.getenv("HAWSER_JAVA_OPTS"), "");
+        System.out.println(String.join(" ", of(List.of(given.split("\\s+", -1)), arguments)));
+    }
+
+    /** Returns none if the arguments start no server. The command itself then shows its help, or names the mistakes. */
+    static List<String> of(List<String> given, String... arguments) {
+        try {
+            ConfigOptions options = CommandLine.populateCommand(new ConfigOptions(), arguments);
+            return FixedHeap.options(Jdk.newest(), options.load().memory().mib(), given);
+        } catch (CommandLine.ParameterException | StartupException startsNoServer) {
+            return List.of();
+        }
+    }
+}

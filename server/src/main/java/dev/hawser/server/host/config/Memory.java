@@ -1,0 +1,38 @@
+package dev.hawser.server.host.config;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Optional;
+
+/**
+ * The size of a server's heap. A running JVM cannot change it, so it is read by whoever starts the server.
+ *
+ * @param given whether the configuration names it
+ */
+public record Memory(long mib, boolean given) {
+    private static final String KEY = "memory";
+    private static final long LEAST_MIB = 256;
+    private static final long MOST_DEFAULT_MIB = 8192;
+
+    /** The JVM's own memory and the sockets' buffers lie outside the heap. */
+    private static final int MOST_PERCENT_OF_MACHINE = 85;
+
+    /** Returns the memory of this machine, or of the container if there is one. */
+    public static long machineMib() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    }
+
+    static Memory from(Settings settings, long machineMib) {
+        Optional<Long> given = settings.mebibytes(KEY);
+        if (given.isEmpty()) {
+            // A quarter, so that three servers on one machine fit too.
+            return new Memory(Math.max(LEAST_MIB, Math.min(MOST_DEFAULT_MIB, machineMib / 4)), false);
+        }
+        long mostMib = machineMib * MOST_PERCENT_OF_MACHINE / 100;
+        if (given.get() < LEAST_MIB || given.get() > mostMib) {
+            settings.reject(
+                    KEY, "must be from %dm to %dm, as this machine has %dm".formatted(LEAST_MIB, mostMib, machineMib));
+        }
+        return new Memory(given.get(), true);
+    }
+}
