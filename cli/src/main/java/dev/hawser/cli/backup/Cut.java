@@ -1,10 +1,10 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawSnapshot;
-import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
 import java.io.BufferedOutputStream;
@@ -33,11 +33,11 @@ public final class Cut {
     private static final Duration DOUBT_POLL = Duration.ofMillis(100);
 
     private final Manifest manifest;
-    private final List<Tree<byte[]>> shares;
+    private final List<Pages> shares;
 
-    private Cut(long time, List<String> names, List<Tree<byte[]>> shares) {
+    private Cut(long time, List<String> names, List<Pages> shares) {
         this.shares = shares;
-        long objects = shares.stream().mapToLong(Tree::size).sum();
+        long objects = shares.stream().mapToLong(Pages::size).sum();
         manifest = new Manifest(new SecureRandom().nextLong() | 1, time, Instant.now(), names, objects);
     }
 
@@ -59,14 +59,14 @@ public final class Cut {
             String obstacle = "new shares are created faster than they can be opened";
             if (open.containsAll(names)) {
                 Optional<String> doubtful = names.stream()
-                        .filter(name -> snapshot.reader(name).tree().firstIn(Doubt.KEYS) != null)
+                        .filter(name -> snapshot.reader(name).pages().firstIn(Doubt.KEYS) != null)
                         .findFirst();
                 if (doubtful.isEmpty()) {
                     return new Cut(
                             snapshot.time(),
                             names,
                             names.stream()
-                                    .map(name -> snapshot.reader(name).tree())
+                                    .map(name -> snapshot.reader(name).pages())
                                     .toList());
                 }
                 obstacle = "a commit to the share " + doubtful.get() + " is in doubt";
@@ -105,7 +105,7 @@ public final class Cut {
     private void writeShare(int share, BackupFile.Writer writer) throws IOException {
         List<Change.Put> objects = new ArrayList<>();
         int bytes = 0;
-        for (Cursor<byte[]> cursor = shares.get(share).scan(KeyRange.ORDINARY); cursor.next(); ) {
+        for (PageCursor cursor = shares.get(share).scan(KeyRange.ORDINARY); cursor.next(); ) {
             var object = new Change.Put(cursor.key(), cursor.value());
             objects.add(object);
             bytes += object.key().length() + object.object().length;

@@ -74,7 +74,7 @@ public final class Restorer {
             ShareWriter writer = ((RawTransaction) tx).writer(share);
             // The read makes a late copy from an interrupted run lose, where it would else overwrite newer commits.
             writer.dependOn(block.range());
-            boolean missing = writer.tree().firstIn(block.range()) == null;
+            boolean missing = writer.pages().firstIn(block.range()) == null;
             if (missing) {
                 block.objects().forEach(writer::write);
             }

@@ -3,6 +3,7 @@ package dev.hawser.client.collections;
 import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
@@ -11,7 +12,6 @@ import dev.hawser.client.values.CollectionKind;
 import dev.hawser.client.values.Json;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.ListOrder;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ public final class JsonInspector implements ShareInspector {
         if (reader instanceof ShareWriter) {
             reader.dependOn(KeyRange.ORDINARY);
         }
-        Tree<byte[]> objects = reader.tree();
+        Pages objects = reader.pages();
         Set<String> names = new LinkedHashSet<>();
         Key key = objects.firstIn(KeyRange.ORDINARY);
         while (key != null) {

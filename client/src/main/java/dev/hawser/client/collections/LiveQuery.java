@@ -98,14 +98,15 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         }
 
         private static boolean differs(ShareWriter reads, ShareCopy later) {
-            return later.tree() != reads.base().tree()
+            return !later.equals(reads.base())
                     && (reads.firstChangedRead(later) != null
                             || (reads.firstDoubtfulRead(reads.base()) != null
                                     && reads.firstDoubtfulRead(later) == null));
         }
 
         private static ShareCopy copyOf(RawSnapshot snapshot, String share) {
-            return new ShareCopy(share, snapshot.reader(share).tree());
+            ShareReader reader = snapshot.reader(share);
+            return reader instanceof ShareCopy copy ? copy : ShareCopy.of(share, reader.pages());
         }
     }
 }

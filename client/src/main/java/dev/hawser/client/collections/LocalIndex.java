@@ -2,9 +2,9 @@ package dev.hawser.client.collections;
 
 import dev.hawser.Index;
 import dev.hawser.ReadContext;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.Tree;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     private final StoredMap<K, V> map;
     private final Function<byte[], @Nullable A> attributeOf;
     private final Map<A, Set<Key>> keysByAttribute = new HashMap<>();
-    private Tree<byte[]> indexed = Tree.empty();
+    private Pages indexed = Pages.EMPTY;
 
     LocalIndex(StoredMap<K, V> map, Function<byte[], @Nullable A> attributeOf) {
         this.map = map;
@@ -37,7 +37,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         ShareReader reader = map.reader(context);
         reader.dependOn(map.keys.range());
         Map<K, V> entries = new LinkedHashMap<>();
-        for (Key stored : lookUp(reader.tree(), attribute, Integer.MAX_VALUE)) {
+        for (Key stored : lookUp(reader.pages(), attribute, Integer.MAX_VALUE)) {
             K key = map.keyAt(stored);
             entries.put(key, map.require(context, key));
         }
@@ -47,7 +47,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     @Override
     public Map.@Nullable Entry<K, V> findAny(ReadContext context, A attribute) {
         ShareReader reader = map.reader(context);
-        List<Key> found = lookUp(reader.tree(), attribute, 1);
+        List<Key> found = lookUp(reader.pages(), attribute, 1);
         if (found.isEmpty()) {
             reader.dependOn(map.keys.range());
             return null;
@@ -56,7 +56,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         return Map.entry(key, map.require(context, key));
     }
 
-    private synchronized List<Key> lookUp(Tree<byte[]> version, A attribute, int limit) {
+    private synchronized List<Key> lookUp(Pages version, A attribute, int limit) {
         if (version != indexed) {
             moveTo(version);
         }
@@ -66,7 +66,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     }
 
     /** Calls the application's function before changing anything, so that an exception leaves the index whole. */
-    private void moveTo(Tree<byte[]> version) {
+    private void moveTo(Pages version) {
         List<Move<A>> moves = new ArrayList<>();
         indexed.diff(version, map.keys.range(), key -> moves.add(new Move<A>(key, at(indexed, key), at(version, key))));
         for (Move<A> move : moves) {
@@ -83,7 +83,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         indexed = version;
     }
 
-    private @Nullable A at(Tree<byte[]> version, Key key) {
+    private @Nullable A at(Pages version, Key key) {
         byte[] object = version.get(key);
         return object == null ? null : attributeOf.apply(object);
     }

@@ -4,12 +4,12 @@ import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedCollection;
 import dev.hawser.Transaction;
+import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.values.CollectionKind;
-import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.util.ArrayList;
@@ -71,7 +71,7 @@ abstract class StoredCollection implements SharedCollection {
         ShareReader reader = reader(context);
         reader.dependOn(range);
         int count = 0;
-        for (Cursor<byte[]> cursor = reader.tree().scan(range); cursor.next(); ) {
+        for (PageCursor cursor = reader.pages().scan(range); cursor.next(); ) {
             count++;
         }
         return count;

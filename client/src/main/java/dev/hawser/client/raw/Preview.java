@@ -1,15 +1,16 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.client.copy.Contents;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Tree;
-import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +22,22 @@ import org.jspecify.annotations.Nullable;
 final class Preview implements Workspace {
     private static final TxId ANY_ID = new TxId(0, 0, 0);
 
-    private final TreeEditor<byte[]> objects;
+    private Contents objects;
+
+    /** What the writes have made of each key since the objects were last needed in order: a put or a delete. */
+    private Map<Key, Change> unfolded = new LinkedHashMap<>();
+
     private final Effects effects = new Effects(this, Long.MAX_VALUE, ANY_ID);
     private final Map<Key, Integer> appendIndexByKey = new HashMap<>();
     private int appliedCount;
     private Key lastChanged = Key.EMPTY;
 
-    Preview(Tree<byte[]> base) {
-        objects = base.edit();
+    Preview(Contents base) {
+        objects = base;
     }
 
-    /** Applies those of the writes that are new since the last call, and returns the result. */
-    TreeEditor<byte[]> after(List<Write> writes) {
+    /** Applies those of the writes that are new since the last call. */
+    Preview after(List<Write> writes) {
         for (; appliedCount < writes.size(); appliedCount++) {
             Write write = writes.get(appliedCount);
             effects.apply(write);
@@ -40,7 +45,15 @@ final class Preview implements Workspace {
                 appendIndexByKey.put(lastChanged, appliedCount);
             }
         }
-        return objects;
+        return this;
+    }
+
+    Pages pages() {
+        if (!unfolded.isEmpty()) {
+            objects = new Contents(objects.pages().with(List.copyOf(unfolded.values())));
+            unfolded = new LinkedHashMap<>();
+        }
+        return objects.pages();
     }
 
     /** Returns the index of the append that is shown under this key, or null if none is. */
@@ -51,27 +64,25 @@ final class Preview implements Workspace {
 
     @Override
     public byte @Nullable [] get(Key key) {
-        return objects.get(key);
+        Change last = unfolded.get(key);
+        return last == null ? objects.get(key) : last.applyTo(null);
     }
 
     @Override
     public @Nullable Key firstIn(KeyRange range) {
-        return objects.firstIn(range);
+        return pages().firstIn(range);
     }
 
     @Override
     public @Nullable Key lastIn(KeyRange range) {
-        return objects.lastIn(range);
+        return pages().lastIn(range);
     }
 
     @Override
     public void apply(Change change) {
         lastChanged = change.key();
-        byte[] object = change.applyTo(objects.get(lastChanged));
-        if (object == null) {
-            objects.remove(lastChanged);
-        } else {
-            objects.put(lastChanged, object);
-        }
+        byte[] object = change.applyTo(get(lastChanged));
+        unfolded.put(
+                lastChanged, object == null ? new Change.Delete(lastChanged) : new Change.Put(lastChanged, object));
     }
 }

@@ -1,18 +1,16 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.client.copy.Contents;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.keys.Tree;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and ranges that have been read in one share. Ranges that touch are joined. */
@@ -40,21 +38,15 @@ final class ReadSet {
 
     /** Returns a key that has been read and differs between the two, or null if there is none. */
     @Nullable
-    Key firstChanged(Tree<byte[]> before, Tree<byte[]> after) {
-        Predicate<Key> same = key -> Arrays.equals(before.get(key), after.get(key));
+    Key firstChanged(Contents before, Contents after) {
         for (Key key : keys) {
-            if (!same.test(key)) {
+            if (!before.isSameIn(after, key)) {
                 return key;
             }
         }
         List<Key> changed = new ArrayList<>(1);
         for (KeyRange range : rangesByStart.values()) {
-            before.diff(after, range, key -> {
-                if (!same.test(key)) {
-                    changed.add(key);
-                }
-                return changed.isEmpty();
-            });
+            before.pages().diff(after.pages(), range, key -> !changed.add(key));
             if (!changed.isEmpty()) {
                 return changed.get(0);
             }

@@ -1,9 +1,9 @@
 package dev.hawser.client.raw;
 
-import dev.hawser.kernel.keys.Cursor;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.OrderedMap;
 import dev.hawser.kernel.keys.Span;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -13,11 +13,10 @@ final class Scans {
     private Scans() {}
 
     /** Visits a range, and then reports how much of it was seen, also if the visitor threw. */
-    static void visit(
-            OrderedMap<byte[]> objects, KeyRange range, BiPredicate<Key, byte[]> visitor, Consumer<Span> seen) {
+    static void visit(Pages objects, KeyRange range, BiPredicate<Key, byte[]> visitor, Consumer<Span> seen) {
         KeyRange visited = range;
         try {
-            for (Cursor<byte[]> cursor = objects.scan(range); cursor.next(); ) {
+            for (PageCursor cursor = objects.scan(range); cursor.next(); ) {
                 Key key = cursor.key();
                 if (!visitor.test(key, cursor.value())) {
                     visited = new KeyRange(range.from(), key.successor());

@@ -1,12 +1,13 @@
 package dev.hawser.client.raw;
 
 import dev.hawser.InDoubtException;
+import dev.hawser.client.copy.Contents;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.values.CollectionKey;
-import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.objects.Doubt;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,14 +17,30 @@ import org.jspecify.annotations.Nullable;
 /** One share at one time. It never changes, and any thread may read it. Reading a key that is in doubt throws. */
 public final class ShareCopy implements ShareReader {
     private final String name;
-    private final Tree<byte[]> objects;
+    private final Contents objects;
+    private final List<Doubt> doubts;
 
-    /** Decoded on first use, since most copies are replaced unread. Racing threads compute the same immutable list. */
-    private @Nullable List<Doubt> doubts;
-
-    public ShareCopy(String name, Tree<byte[]> objects) {
+    /** Takes the objects, and the doubts that are among them. */
+    public ShareCopy(String name, Contents objects, List<Doubt> doubts) {
         this.name = name;
         this.objects = objects;
+        this.doubts = doubts;
+    }
+
+    public static ShareCopy of(String name, Pages objects) {
+        List<Doubt> doubts = new ArrayList<>(0);
+        for (PageCursor cursor = objects.scan(Doubt.KEYS); cursor.next(); ) {
+            doubts.add(Doubt.fromObject(cursor.value()));
+        }
+        return new ShareCopy(name, new Contents(objects), List.copyOf(doubts));
+    }
+
+    public Contents contents() {
+        return objects;
+    }
+
+    public List<Doubt> doubts() {
+        return doubts;
     }
 
     public String name() {
@@ -38,7 +55,7 @@ public final class ShareCopy implements ShareReader {
 
     @Override
     public void scan(KeyRange range, BiPredicate<Key, byte[]> visitor) {
-        Scans.visit(objects, range, visitor, this::dependOn);
+        Scans.visit(pages(), range, visitor, this::dependOn);
     }
 
     @Override
@@ -50,13 +67,13 @@ public final class ShareCopy implements ShareReader {
     }
 
     @Override
-    public Tree<byte[]> tree() {
-        return objects;
+    public Pages pages() {
+        return objects.pages();
     }
 
     /** Returns a key of the span that is in doubt, or null if there is none. */
     public @Nullable Key firstInDoubt(Span span) {
-        for (Doubt doubt : doubts()) {
+        for (Doubt doubt : doubts) {
             for (Span doubtful : doubt.spans()) {
                 if (doubtful.overlaps(span)) {
                     return span.contains(doubtful.from()) ? doubtful.from() : span.from();
@@ -64,18 +81,5 @@ public final class ShareCopy implements ShareReader {
             }
         }
         return null;
-    }
-
-    private List<Doubt> doubts() {
-        List<Doubt> known = doubts;
-        if (known == null) {
-            List<Doubt> found = new ArrayList<>(0);
-            for (Cursor<byte[]> cursor = objects.scan(Doubt.KEYS); cursor.next(); ) {
-                found.add(Doubt.fromObject(cursor.value()));
-            }
-            known = List.copyOf(found);
-            doubts = known;
-        }
-        return known;
     }
 }

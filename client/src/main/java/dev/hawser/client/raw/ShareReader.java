@@ -1,9 +1,9 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.keys.Tree;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +15,9 @@ public interface ShareReader {
     /** Reads a range in order, until the visitor returns false. The keys beyond that point do not count as read. */
     void scan(KeyRange range, BiPredicate<Key, byte[]> visitor);
 
-    /** Counts the span as read, for a caller that learns about it from {@link #tree}. */
+    /** Counts the span as read, for a caller that learns about it from {@link #pages}. */
     void dependOn(Span span);
 
     /** Returns all objects, without counting any as read or checking for doubts. */
-    Tree<byte[]> tree();
+    Pages pages();
 }

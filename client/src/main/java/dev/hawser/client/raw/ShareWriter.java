@@ -1,11 +1,10 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.keys.Tree;
-import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
@@ -49,7 +48,7 @@ public final class ShareWriter implements ShareReader {
 
     @Override
     public void scan(KeyRange range, BiPredicate<Key, byte[]> visitor) {
-        Scans.visit(tree(), range, visitor, this::dependOn);
+        Scans.visit(pages(), range, visitor, this::dependOn);
     }
 
     @Override
@@ -62,15 +61,15 @@ public final class ShareWriter implements ShareReader {
     }
 
     @Override
-    public Tree<byte[]> tree() {
-        return writes.isEmpty() ? base.tree() : previewed().freeze();
+    public Pages pages() {
+        return writes.isEmpty() ? base.pages() : previewed().pages();
     }
 
     /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
     public byte @Nullable [] peek(Key key) {
         return writesUnnamedKeys || writesByKey.containsKey(key)
                 ? previewed().get(key)
-                : base.tree().get(key);
+                : base.contents().get(key);
     }
 
     public boolean hasRead(Key key) {
@@ -106,7 +105,7 @@ public final class ShareWriter implements ShareReader {
 
     /** Returns a key that has been read and has another value in a later copy, or null if there is none. */
     public @Nullable Key firstChangedRead(ShareCopy later) {
-        return later.tree() == base.tree() ? null : reads.firstChanged(base.tree(), later.tree());
+        return later.equals(base) ? null : reads.firstChanged(base.contents(), later.contents());
     }
 
     /** Returns a key that has been read and is in doubt in the copy, or null if there is none. */
@@ -138,9 +137,9 @@ public final class ShareWriter implements ShareReader {
         return new Part(share, reads.spans(), guards, kept);
     }
 
-    private TreeEditor<byte[]> previewed() {
+    private Preview previewed() {
         if (preview == null) {
-            preview = new Preview(base.tree());
+            preview = new Preview(base.contents());
         }
         return preview.after(writes);
     }

@@ -2,13 +2,12 @@ package dev.hawser.client.watch;
 
 import dev.hawser.Changes;
 import dev.hawser.Commit;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawChanges;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.View;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Tree;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,12 +59,7 @@ final class CatchUp implements Changes, RawChanges {
             return;
         }
         ShareCopy oldCopy = before == null ? null : before.find(share);
-        Tree<byte[]> old = oldCopy == null ? Tree.empty() : oldCopy.tree();
-        Tree<byte[]> current = newCopy.tree();
-        // A fresh copy holds equal objects in new arrays.
-        old.diff(
-                current,
-                range,
-                key -> key.isReserved() || Arrays.equals(old.get(key), current.get(key)) || visitor.test(key));
+        Pages old = oldCopy == null ? Pages.EMPTY : oldCopy.pages();
+        old.diff(newCopy.pages(), range, key -> key.isReserved() || visitor.test(key));
     }
 }

@@ -2,11 +2,11 @@ package dev.hawser.client.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import java.util.List;
@@ -165,8 +165,7 @@ class VersionsTest {
     }
 
     private static ShareWriter shareWith(byte[] object) {
-        TreeEditor<byte[]> objects = new TreeEditor<>();
-        objects.put(KEY, object);
-        return new ShareWriter(new ShareCopy("yard", objects.freeze()), key -> {});
+        Pages objects = Pages.EMPTY.with(List.of(new Change.Put(KEY, object)));
+        return new ShareWriter(ShareCopy.of("yard", objects), key -> {});
     }
 }

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.InDoubtException;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Tree;
-import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.Fields;
@@ -22,7 +21,7 @@ class ShareWriterTest {
     private static final byte[] ONE = Fields.of("n", new byte[] {1});
     private static final byte[] TWO = Fields.of("n", new byte[] {2});
 
-    private final ShareCopy base = with(new ShareCopy("yard", Tree.empty()), ONE, "b", "d", "f");
+    private final ShareCopy base = with(ShareCopy.of("yard", Pages.EMPTY), ONE, "b", "d", "f");
     private final ShareWriter share = new ShareWriter(base, key -> {});
 
     @Test
@@ -57,7 +56,7 @@ class ShareWriterTest {
         Write second = new Write.Append(queue, TWO);
         share.write(new Write.Append(queue, ONE));
         share.write(second);
-        Key head = Objects.requireNonNull(share.tree().firstIn(KeyRange.withPrefix(queue)));
+        Key head = Objects.requireNonNull(share.pages().firstIn(KeyRange.withPrefix(queue)));
         share.write(new Change.Delete(head));
 
         assertThat(share.get(head)).isNull();
@@ -67,9 +66,8 @@ class ShareWriterTest {
     @Test
     void onlyKeysInDoubtAreUnreadable() {
         TxId id = new TxId(0, 1, 2);
-        TreeEditor<byte[]> objects = base.tree().edit();
-        objects.put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of("d")), List.of()).toObject());
-        ShareCopy doubtful = new ShareCopy("yard", objects.freeze());
+        var doubt = new Change.Put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of("d")), List.of()).toObject());
+        ShareCopy doubtful = ShareCopy.of("yard", base.pages().with(List.of(doubt)));
 
         assertThat(doubtful.get(Key.of("b"))).isEqualTo(ONE);
         doubtful.scan(range("a", "z"), (key, object) -> false);
@@ -89,10 +87,10 @@ class ShareWriterTest {
     }
 
     private static ShareCopy with(ShareCopy copy, byte[] object, String... keys) {
-        TreeEditor<byte[]> objects = copy.tree().edit();
+        List<Change> puts = new ArrayList<>();
         for (String key : keys) {
-            objects.put(Key.of(key), object);
+            puts.add(new Change.Put(Key.of(key), object));
         }
-        return new ShareCopy(copy.name(), objects.freeze());
+        return ShareCopy.of(copy.name(), copy.pages().with(puts));
     }
 }

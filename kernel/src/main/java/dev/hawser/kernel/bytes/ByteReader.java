@@ -75,6 +75,10 @@ public final class ByteReader {
 
     /** Reads a varint that is not negative as an int. */
     public int readInt() {
+        // Most are lengths and counts of one byte.
+        if (position < end && array[position] >= 0) {
+            return array[position++];
+        }
         long value = readVarint();
         require(value <= Integer.MAX_VALUE, "a number is out of range");
         return (int) value;
@@ -121,6 +125,11 @@ public final class ByteReader {
 
     public void skip(int length) {
         advance(length);
+    }
+
+    /** Passes over bytes that follow their length, and returns the index, in the underlying array, of the first. */
+    public int skipBytes() {
+        return advance(readInt());
     }
 
     public void expectEnd() {

@@ -48,12 +48,17 @@ public final class ByteWriter {
 
     /** Writes an unsigned number, seven bits to a byte, the least significant first. */
     public ByteWriter writeVarint(long value) {
+        reserve((Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7);
+        byte[] bytes = array;
+        int next = size;
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
-            writeByte((int) rest | 0x80);
+            bytes[next++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        return writeByte((int) rest);
+        bytes[next] = (byte) rest;
+        size = next + 1;
+        return this;
     }
 
     /** Writes a signed number as a zigzag varint. */

@@ -18,6 +18,12 @@ public abstract sealed class OrderedMap<V> permits Tree, TreeEditor {
         return index >= 0 ? (V) node.slots[index] : null;
     }
 
+    /** Returns the value of the highest key that is not above the given one. */
+    @SuppressWarnings("unchecked")
+    public final @Nullable V floor(Key key) {
+        return (V) floor(root(), key.bytes());
+    }
+
     /** Walks the range in key order. An editor must not be changed during the walk. */
     public final Cursor<V> scan(KeyRange range) {
         return new Cursor<>(root(), range);
@@ -31,6 +37,19 @@ public abstract sealed class OrderedMap<V> permits Tree, TreeEditor {
     public final @Nullable Key lastIn(KeyRange range) {
         Key last = lastBelow(root(), range.to().bytes());
         return last != null && range.contains(last) ? last : null;
+    }
+
+    private static @Nullable Object floor(Node node, byte[] key) {
+        if (node.leaf) {
+            int found = PackedKeys.search(node.keys, 0, key);
+            int index = found >= 0 ? found : -found - 2;
+            return index >= 0 ? node.slots[index] : null;
+        }
+        Object value = null;
+        for (int index = node.childFor(key); index >= 0 && value == null; index--) {
+            value = floor(node.child(index), key);
+        }
+        return value;
     }
 
     private static @Nullable Key lastBelow(Node node, byte[] limit) {

@@ -25,10 +25,10 @@ public final class Fields {
 
     /** Returns the value of a field, or null if the object has none. */
     public static @Nullable Slice find(byte[] object, String name) {
-        Slice wanted = Slice.of(name.getBytes(StandardCharsets.UTF_8));
+        byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
         for (var field = new Walk(object); field.present; field.advance()) {
-            if (compare(field.name, wanted) == 0) {
-                return field.value;
+            if (Arrays.equals(object, field.nameStart, field.nameEnd, wanted, 0, wanted.length)) {
+                return field.value();
             }
         }
         return null;
@@ -40,13 +40,13 @@ public final class Fields {
         var old = new Walk(object);
         for (var fresh = new Walk(patch); fresh.present; fresh.advance()) {
             int keptFrom = old.start;
-            old.skipTo(fresh.name);
+            boolean replaces = old.skipTo(fresh);
             merged.writeRaw(object, keptFrom, old.start - keptFrom);
-            if (old.isAt(fresh.name)) {
+            if (replaces) {
                 old.advance();
             }
-            if (fresh.value.length() > 0) {
-                merged.writeSlice(fresh.name).writeSlice(fresh.value);
+            if (fresh.hasValue()) {
+                merged.writeSlice(fresh.name()).writeSlice(fresh.value());
             }
         }
         return merged.writeRaw(object, old.start, object.length - old.start).toArray();
@@ -56,9 +56,9 @@ public final class Fields {
     public static boolean matches(byte[] object, byte[] expected) {
         var actual = new Walk(object);
         for (var field = new Walk(expected); field.present; field.advance()) {
-            actual.skipTo(field.name);
-            boolean same =
-                    actual.isAt(field.name) ? compare(actual.value, field.value) == 0 : field.value.length() == 0;
+            boolean same = actual.skipTo(field)
+                    ? Arrays.equals(object, actual.valueStart, actual.end, expected, field.valueStart, field.end)
+                    : !field.hasValue();
             if (!same) {
                 return false;
             }
@@ -71,49 +71,73 @@ public final class Fields {
         ByteReader.require(fields.length <= MAX_OBJECT_BYTES, "an object is too large");
         Slice previous = null;
         for (var field = new Walk(fields); field.present; field.advance()) {
-            ByteReader.require(previous == null || compare(previous, field.name) < 0, "fields are out of order");
-            ByteReader.require(emptyValuesAllowed || field.value.length() > 0, "a field has no value");
-            previous = field.name;
+            ByteReader.require(previous == null || field.compareName(previous) > 0, "fields are out of order");
+            ByteReader.require(emptyValuesAllowed || field.hasValue(), "a field has no value");
+            previous = field.name();
         }
     }
 
-    private static int compare(Slice a, Slice b) {
-        return Arrays.compareUnsigned(
-                a.array(), a.offset(), a.offset() + a.length(), b.array(), b.offset(), b.offset() + b.length());
-    }
-
-    /** Stands on one field after another. */
+    /** Stands on one field after another. Every copy of a share merges every patch, so a step allocates nothing. */
     private static final class Walk {
-        private static final Slice NOTHING = Slice.of(NONE);
-
+        private final byte[] fields;
         private final ByteReader in;
         boolean present;
         int start;
-        Slice name = NOTHING;
-        Slice value = NOTHING;
+        int nameStart;
+        int nameEnd;
+        int valueStart;
+        int end;
 
         Walk(byte[] fields) {
+            this.fields = fields;
             in = new ByteReader(fields);
             advance();
         }
 
         void advance() {
-            start = in.position();
+            start = end;
             present = in.hasMore();
             if (present) {
-                name = in.readSlice();
-                value = in.readSlice();
+                nameStart = in.skipBytes();
+                nameEnd = in.position();
+                valueStart = in.skipBytes();
+                end = in.position();
             }
         }
 
-        void skipTo(Slice wanted) {
-            while (present && compare(name, wanted) < 0) {
-                advance();
-            }
+        Slice name() {
+            return new Slice(fields, nameStart, nameEnd - nameStart);
         }
 
-        boolean isAt(Slice wanted) {
-            return present && compare(name, wanted) == 0;
+        Slice value() {
+            return new Slice(fields, valueStart, end - valueStart);
+        }
+
+        boolean hasValue() {
+            return end > valueStart;
+        }
+
+        /** Passes the fields whose names are below that of the other walk, and tells whether it then stands on that. */
+        boolean skipTo(Walk other) {
+            for (; present; advance()) {
+                int order = compareName(other.name());
+                if (order >= 0) {
+                    return order == 0;
+                }
+            }
+            return false;
+        }
+
+        /** Names are short, and mostly differ at once, where a plain loop beats {@link Arrays#compareUnsigned}. */
+        int compareName(Slice name) {
+            int length = nameEnd - nameStart;
+            for (int i = 0; i < Math.min(length, name.length()); i++) {
+                int order = Byte.compareUnsigned(fields[nameStart + i], name.array()[name.offset() + i]);
+                if (order != 0) {
+                    return order;
+                }
+            }
+            return length - name.length();
         }
     }
 }

@@ -1,0 +1,120 @@
+package dev.hawser.client.copy;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Tree;
+import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.objects.Change;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Objects in key order, packed into {@link Page}s. It never changes, and any thread may read it. It shares pages with
+ * later versions and has no pointer to them, so holding one pins at most one old copy.
+ */
+public final class Pages {
+    public static final Pages EMPTY = new Pages(onlyAnEmptyPage(), 0, Page.EMPTY.length);
+
+    /** A key belongs to the page with the highest bound that is not above it. Only the first page may be empty. */
+    final Tree<byte[]> byBound;
+
+    private final int size;
+    private final long bytes;
+
+    Pages(Tree<byte[]> byBound, int size, long bytes) {
+        this.byBound = byBound;
+        this.size = size;
+        this.bytes = bytes;
+    }
+
+    /** Returns the number of objects. */
+    public int size() {
+        return size;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    public byte @Nullable [] get(Key key) {
+        byte[] page = Objects.requireNonNull(byBound.floor(key));
+        int index = Page.search(page, 0, key);
+        return index >= 0 ? Page.object(page, index) : null;
+    }
+
+    public PageCursor scan(KeyRange range) {
+        return new PageCursor(byBound, range);
+    }
+
+    public @Nullable Key firstIn(KeyRange range) {
+        PageCursor cursor = scan(range);
+        return cursor.next() ? cursor.key() : null;
+    }
+
+    public @Nullable Key lastIn(KeyRange range) {
+        for (Key limit = range.to(); limit.compareTo(range.from()) > 0; ) {
+            Key bound = Objects.requireNonNull(byBound.lastIn(new KeyRange(Key.EMPTY, limit)));
+            byte[] page = Objects.requireNonNull(byBound.get(bound));
+            int below = Page.countBelow(page, limit);
+            if (below > 0) {
+                Key last = Page.key(page, below - 1);
+                return range.contains(last) ? last : null;
+            }
+            limit = bound;
+        }
+        return null;
+    }
+
+    /** Returns the version that the changes lead to. Those to one key are made in the order given. */
+    public Pages with(List<Change> changes) {
+        return changes.isEmpty() ? this : new Fold(this, KeyOrder.sorted(changes)).run();
+    }
+
+    /**
+     * Visits, in order, the keys of the range that have another object or none in the other version, until the visitor
+     * returns false. Shared pages are skipped, so between two versions of one share this costs only what changed.
+     */
+    public void diff(Pages other, KeyRange range, Predicate<Key> visitor) {
+        // Where a key's two pages are not the very same, the higher of their bounds differs between the trees.
+        Key firstBound =
+                max(new PageWalk(byBound, range.from()).bound(), new PageWalk(other.byBound, range.from()).bound());
+        byBound.diff(other.byBound, new KeyRange(firstBound, range.to()), bound -> {
+            Key end = min(new PageWalk(byBound, bound).end(), new PageWalk(other.byBound, bound).end());
+            var stretch = new KeyRange(max(bound, range.from()), min(end, range.to()));
+            return diff(scan(stretch), other.scan(stretch), visitor);
+        });
+    }
+
+    private static boolean diff(PageCursor mine, PageCursor theirs, Predicate<Key> visitor) {
+        boolean haveMine = mine.next();
+        boolean haveTheirs = theirs.next();
+        while (haveMine || haveTheirs) {
+            int order = 0;
+            if (!haveMine || !haveTheirs || !mine.isOnSameAs(theirs)) {
+                order = !haveTheirs ? -1 : !haveMine ? 1 : mine.key().compareTo(theirs.key());
+                if (!visitor.test(order <= 0 ? mine.key() : theirs.key())) {
+                    return false;
+                }
+            }
+            haveMine = order <= 0 ? mine.next() : haveMine;
+            haveTheirs = order >= 0 ? theirs.next() : haveTheirs;
+        }
+        return true;
+    }
+
+    private static Key min(Key one, Key other) {
+        return one.compareTo(other) <= 0 ? one : other;
+    }
+
+    private static Key max(Key one, Key other) {
+        return one.compareTo(other) >= 0 ? one : other;
+    }
+
+    private static Tree<byte[]> onlyAnEmptyPage() {
+        var byBound = new TreeEditor<byte[]>();
+        byBound.put(Key.EMPTY, Page.EMPTY);
+        return byBound.freeze();
+    }
+}

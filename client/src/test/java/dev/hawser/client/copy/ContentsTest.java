@@ -1,0 +1,168 @@
+package dev.hawser.client.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Fields;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ContentsTest {
+    private record Version(Contents contents, NavigableMap<Key, byte[]> model) {}
+
+    private final ContentsEditor editor = new ContentsEditor(Pages.EMPTY);
+    private final NavigableMap<Key, byte[]> model = new TreeMap<>();
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 300, 6_000})
+    void everyVersionStaysWhatASortedMapWouldHaveBeen(int keys) {
+        List<Version> versions = new ArrayList<>();
+        for (int round = 0; round < 40; round++) {
+            // The share grows, drains and grows again, so pages are both cut and joined.
+            int deletePercent = round / 10 == 2 ? 97 : 15;
+            for (int i = random.nextInt(4) == 0 ? 3 : 2_000; i > 0; i--) {
+                apply(randomChange(keyOf(random.nextInt(keys)), deletePercent));
+            }
+            versions.add(new Version(editor.freeze(), new TreeMap<>(model)));
+        }
+
+        for (int i = 1; i < versions.size(); i++) {
+            checkLookUps(versions.get(i - 1), versions.get(i), keys);
+        }
+        for (int i = 1; i < versions.size(); i++) {
+            checkOrder(versions.get(i - 1), versions.get(i), KeyRange.ALL);
+            checkOrder(versions.get(random.nextInt(i)), versions.get(i), randomRange(keys));
+        }
+    }
+
+    @Test
+    void aHotCounterIsRightInEveryVersion() {
+        List<Contents> versions = new ArrayList<>();
+        for (int i = 0; i < 1_000; i++) {
+            apply(new Change.Add(keyOf(1), 1));
+            versions.add(editor.freeze());
+        }
+
+        for (int i = 0; i < versions.size(); i++) {
+            assertThat(Counter.valueOf(versions.get(i).get(keyOf(1)))).isEqualTo(i + 1);
+        }
+    }
+
+    @Test
+    void aReaderOnAnotherThreadSeesWholeVersionsWhileTheTailGrows() {
+        var latest = new AtomicReference<>(editor.freeze());
+        var writing = CompletableFuture.runAsync(() -> {
+            for (int i = 0; i < 200_000; i++) {
+                apply(new Change.Add(keyOf(0), 1));
+                apply(new Change.Add(keyOf(1 + i % 20), -1));
+                latest.set(editor.freeze());
+            }
+        });
+
+        while (!writing.isDone()) {
+            Contents version = Objects.requireNonNull(latest.get());
+            long sum = 0;
+            for (int key = 0; key <= 20; key++) {
+                sum += Counter.valueOf(version.get(keyOf(key)));
+            }
+            assertThat(sum).isZero();
+        }
+        writing.join();
+    }
+
+    @Test
+    void aQueueThatIsDrainedLeavesNoPagesBehind() {
+        for (int i = 0; i < 20_000; i++) {
+            apply(new Change.Put(Key.of("q").plusLong(i), field("a", 100)));
+            apply(new Change.Delete(Key.of("q").plusLong(i - 500)));
+        }
+
+        assertThat(editor.fold().size()).isEqualTo(500);
+        assertThat(editor.fold().byBound.size()).isLessThan(30);
+    }
+
+    private void checkLookUps(Version before, Version after, int keys) {
+        for (int number = 0; number < keys; number++) {
+            Key key = keyOf(number);
+            assertThat(Arrays.equals(after.contents.get(key), after.model.get(key)))
+                    .isTrue();
+            assertThat(before.contents.isSameIn(after.contents, key)).isEqualTo(isSame(before, after, key));
+        }
+    }
+
+    private static void checkOrder(Version before, Version after, KeyRange range) {
+        Pages pages = after.contents.pages();
+        NavigableMap<Key, byte[]> expected = after.model.subMap(range.from(), true, range.to(), false);
+        List<Key> scanned = new ArrayList<>();
+        for (PageCursor cursor = pages.scan(range); cursor.next(); ) {
+            scanned.add(cursor.key());
+            assertThat(Arrays.equals(cursor.value(), expected.get(cursor.key())))
+                    .isTrue();
+        }
+        assertThat(scanned).isEqualTo(List.copyOf(expected.keySet()));
+        assertThat(pages.size()).isEqualTo(after.model.size());
+        assertThat(pages.lastIn(range)).isEqualTo(expected.isEmpty() ? null : expected.lastKey());
+
+        Set<Key> changed = new TreeSet<>(before.model.keySet());
+        changed.addAll(after.model.keySet());
+        changed.removeIf(key -> !range.contains(key) || isSame(before, after, key));
+        List<Key> visited = new ArrayList<>();
+        before.contents.pages().diff(pages, range, visited::add);
+        assertThat(visited).isEqualTo(List.copyOf(changed));
+    }
+
+    private static boolean isSame(Version before, Version after, Key key) {
+        return Arrays.equals(before.model.get(key), after.model.get(key));
+    }
+
+    private void apply(Change change) {
+        var out = new ByteWriter();
+        change.write(out);
+        editor.apply(out.toSlice());
+        model.compute(change.key(), (key, before) -> change.applyTo(before));
+    }
+
+    private Change randomChange(Key key, int deletePercent) {
+        if (random.nextInt(100) < deletePercent) {
+            return new Change.Delete(key);
+        }
+        int bytes = random.nextInt(300) == 0 ? 6_000 : 1 + random.nextInt(90);
+        return random.nextInt(4) == 0
+                ? new Change.Put(key, field("a", bytes))
+                : new Change.Patch(key, field("f" + random.nextInt(3), bytes));
+    }
+
+    private KeyRange randomRange(int keys) {
+        Key one = keyOf(random.nextInt(keys));
+        Key other = keyOf(random.nextInt(keys));
+        return one.compareTo(other) < 0 ? new KeyRange(one, other) : new KeyRange(other, one.successor());
+    }
+
+    private byte[] field(String name, int bytes) {
+        byte[] value = new byte[bytes];
+        random.nextBytes(value);
+        return Fields.of(name, value);
+    }
+
+    /** Some keys are prefixes of others, and one is empty. */
+    private static Key keyOf(int number) {
+        return number == 0 ? Key.EMPTY : Key.of((number % 2 == 0 ? "containers/" : "s") + number);
+    }
+}
