@@ -12,6 +12,11 @@ import picocli.CommandLine.Option;
 
 /** The shape of the cluster that a run starts for itself. */
 final class LocalClusterOptions {
+    private enum Placement {
+        NEIGHBOURS,
+        SPREAD
+    }
+
     @Option(names = "--servers", paramLabel = "N", description = "Store servers.")
     private int servers = 3;
 
@@ -23,6 +28,9 @@ final class LocalClusterOptions {
 
     @Option(names = "--groups", paramLabel = "N", description = "Groups. Default: two for each server.")
     private @Nullable Integer groups;
+
+    @Option(names = "--placement", paramLabel = "neighbours|spread", description = "As for 'hawser init'.")
+    private Placement placement = Placement.NEIGHBOURS;
 
     @Option(names = "--secure", description = "Use TLS and tokens, with trial certificates.")
     private boolean secure;
@@ -52,6 +60,9 @@ final class LocalClusterOptions {
         }
         if (groups != null) {
             plan.groups(groups);
+        }
+        if (placement == Placement.SPREAD) {
+            plan.spreadShares();
         }
         if (secure) {
             plan.secured();

@@ -2,6 +2,7 @@ package dev.hawser.cli;
 
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.SharePlacement;
 import dev.hawser.server.host.Founder;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,12 @@ final class InitCommand extends PrintingCommand {
     @Option(names = "--groups", paramLabel = "N", description = "Groups to spread shares over; 0 suits the servers.")
     private int groups;
 
+    @Option(
+            names = "--placement",
+            paramLabel = "neighbours|spread",
+            description = "Keep shares with neighbouring names in one group, or deal all out in turn.")
+    private SharePlacement placement = SharePlacement.NEIGHBOURS;
+
     @Option(names = "--zones", paramLabel = "ID=ZONE", split = ",", description = "The other servers' zones.")
     private @Nullable Map<Integer, String> zones;
 
@@ -34,7 +41,7 @@ final class InitCommand extends PrintingCommand {
     @Override
     public Integer call() {
         Founding founding = Founder.found(
-                options.load(), replicas, groups, Objects.requireNonNullElse(zones, Map.of()), forRestore);
+                options.load(), replicas, groups, placement, Objects.requireNonNullElse(zones, Map.of()), forRestore);
         out().printf(
                         "Created cluster %016x with %d groups of %d replicas. Now run 'hawser server' for each of the servers %s.%n",
                         founding.cluster(),

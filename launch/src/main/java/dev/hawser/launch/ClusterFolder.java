@@ -44,7 +44,7 @@ public record ClusterFolder(Path path) {
                     id, plan.firstPort == 0 ? FreePorts.nextAddress() : FreePorts.loopback(plan.firstPort + id - 1));
         }
         addresses.keySet().forEach(id -> writeConfig(id, plan, addresses, id <= plan.servers));
-        Founder.found(config(1), plan.replicas, plan.groups, Map.of(), plan.forRestore);
+        Founder.found(config(1), plan.replicas, plan.groups, plan.placement, Map.of(), plan.forRestore);
     }
 
     /** Deletes the cluster's own files, and leaves whatever else the folder holds. */

@@ -1,5 +1,6 @@
 package dev.hawser.launch;
 
+import dev.hawser.server.directory.SharePlacement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class ClusterPlan {
     final List<String> jvmOptions = new ArrayList<>();
     int replicas;
     int groups;
+    SharePlacement placement = SharePlacement.NEIGHBOURS;
     int gateways;
     int firstPort;
     boolean secured;
@@ -51,6 +53,12 @@ public final class ClusterPlan {
 
     public ClusterPlan groups(int count) {
         groups = atLeast(1, count, "groups");
+        return this;
+    }
+
+    /** Has the cluster deal all its shares out in turn, and not keep those with neighbouring names together. */
+    public ClusterPlan spreadShares() {
+        placement = SharePlacement.SPREAD;
         return this;
     }
 

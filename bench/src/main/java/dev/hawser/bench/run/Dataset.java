@@ -44,7 +44,9 @@ public final class Dataset {
         if (hawser.list(marker).contains(marker)) {
             return false;
         }
-        inBatches(hawser::create, (first, shares) -> {
+        // In one call, as the guide to operations advises. They are empty, so opening them all costs nothing.
+        hawser.create(names).forEach(Share::close);
+        inBatches(hawser::open, (first, shares) -> {
             List<CompletableFuture<? extends Outcome<?>>> loads = new ArrayList<>();
             for (int i = 0; i < shares.size(); i++) {
                 int share = first + i;

@@ -51,7 +51,7 @@ public sealed interface Command extends Message {
             Directory directory = state.directory();
             directory.provenance().admit(partOfRestore);
             return state.with(directory.with(
-                    directory.shares().create(names, state.layout().groupCount())));
+                    directory.shares().create(names, state.layout().groupCount(), directory.placement())));
         }
 
         @Override

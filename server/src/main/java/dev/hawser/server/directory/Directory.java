@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
  * first, which an operator wrote. So of two copies the higher version is simply the better.
  */
 public record Directory(
-        long cluster, Secret secret, long version, Provenance provenance, Layout layout, Shares shares) {
+        long cluster,
+        Secret secret,
+        SharePlacement placement,
+        long version,
+        Provenance provenance,
+        Layout layout,
+        Shares shares) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
@@ -20,27 +26,38 @@ public record Directory(
         var provenance = new Provenance(
                 founding.forRestore() ? Provenance.Phase.AWAITING_RESTORE : Provenance.Phase.SERVING, 0, 0);
         return new Directory(
-                founding.cluster(), founding.secret(), 1, provenance, Layout.founded(founding), Shares.NONE);
+                founding.cluster(),
+                founding.secret(),
+                founding.placement(),
+                1,
+                provenance,
+                Layout.founded(founding),
+                Shares.NONE);
     }
 
     Directory with(Provenance next) {
-        return next.equals(provenance) ? this : new Directory(cluster, secret, version + 1, next, layout, shares);
+        return next.equals(provenance)
+                ? this
+                : new Directory(cluster, secret, placement, version + 1, next, layout, shares);
     }
 
     Directory with(Layout next) {
-        return next.equals(layout) ? this : new Directory(cluster, secret, version + 1, provenance, next, shares);
+        return next.equals(layout)
+                ? this
+                : new Directory(cluster, secret, placement, version + 1, provenance, next, shares);
     }
 
     Directory with(Shares next) {
         return next.count() == shares.count()
                 ? this
-                : new Directory(cluster, secret, version + 1, provenance, layout, next);
+                : new Directory(cluster, secret, placement, version + 1, provenance, layout, next);
     }
 
     /** Encodes this version for someone who has its first shares. */
     public Slice encodeUpdate(int knownShares) {
         ByteWriter out = new ByteWriter().writeLong(cluster).writeVarint(version);
         secret.write(out);
+        out.writeEnum(placement);
         provenance.write(out);
         layout.write(out);
         shares.write(out, knownShares);
@@ -53,11 +70,12 @@ public record Directory(
         long cluster = in.readLong();
         long version = in.readVarint();
         Secret secret = Secret.read(in);
+        SharePlacement placement = in.readEnum(SharePlacement.values());
         Provenance provenance = Provenance.read(in);
         Layout layout = Layout.read(in);
         Shares shares = known.read(in);
         in.expectEnd();
-        return shares == null ? null : new Directory(cluster, secret, version, provenance, layout, shares);
+        return shares == null ? null : new Directory(cluster, secret, placement, version, provenance, layout, shares);
     }
 
     public void write(ByteWriter out) {

@@ -12,7 +12,13 @@ import java.util.List;
  * @param forRestore whether the cluster serves nothing until a backup has been restored into it
  */
 public record Founding(
-        long cluster, List<Member> members, int replicas, int groups, boolean forRestore, Secret secret) {
+        long cluster,
+        List<Member> members,
+        int replicas,
+        int groups,
+        SharePlacement placement,
+        boolean forRestore,
+        Secret secret) {
     private static final int FEWEST_DEFAULT_GROUPS = 6;
     private static final int DEFAULT_GROUPS_PER_STORE = 2;
 
@@ -37,7 +43,7 @@ public record Founding(
     }
 
     public Founding(long cluster, List<Member> members, int replicas, int groups) {
-        this(cluster, members, replicas, groups, false, Secret.NONE);
+        this(cluster, members, replicas, groups, SharePlacement.NEIGHBOURS, false, Secret.NONE);
     }
 
     private static void check(boolean kept, String rule) {

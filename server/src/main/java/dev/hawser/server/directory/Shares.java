@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All shares, by id and by name. It is immutable, and later versions only add to it. */
 public final class Shares {
-    public static final Shares NONE = new Shares(List.of(), Tree.empty());
+    public static final Shares NONE = new Shares(List.of(), Tree.empty(), Tree.empty());
 
     /** The most shares that a cluster can have. Every server keeps all their names. */
     public static final int MAX_SHARES = 100_000;
@@ -23,10 +23,12 @@ public final class Shares {
 
     private final List<ShareEntry> byId;
     private final Tree<ShareEntry> byName;
+    private final Tree<ShareEntry> byNaturalKey;
 
-    private Shares(List<ShareEntry> byId, Tree<ShareEntry> byName) {
+    private Shares(List<ShareEntry> byId, Tree<ShareEntry> byName, Tree<ShareEntry> byNaturalKey) {
         this.byId = byId;
         this.byName = byName;
+        this.byNaturalKey = byNaturalKey;
     }
 
     /** Refuses a name that a share cannot have. */
@@ -73,27 +75,16 @@ public final class Shares {
         return byId.stream().filter(share -> share.group() == group).toList();
     }
 
-    /** Adds those that are missing, each to the group that has the fewest, so that new groups take the new shares. */
-    Shares create(List<String> names, int groupCount) {
+    /** Adds those that are missing. */
+    Shares create(List<String> names, int groupCount, SharePlacement placement) {
         List<String> missing =
                 names.stream().distinct().filter(name -> get(name) == null).toList();
         Refusal.unless(
                 count() + missing.size() <= MAX_SHARES,
                 "a cluster has at most %d shares; keep more objects in each",
                 MAX_SHARES);
-        int[] counts = new int[groupCount + 1];
-        byId.forEach(share -> counts[share.group()]++);
-        List<ShareEntry> added = new ArrayList<>();
-        for (String name : missing) {
-            checkName(name);
-            int emptiest = 1;
-            for (int group = 2; group <= groupCount; group++) {
-                emptiest = counts[group] < counts[emptiest] ? group : emptiest;
-            }
-            counts[emptiest]++;
-            added.add(new ShareEntry(count() + added.size() + 1, name, emptiest));
-        }
-        return plus(added);
+        missing.forEach(Shares::checkName);
+        return plus(new Dealer(byId, byNaturalKey, groupCount).deal(missing, placement));
     }
 
     /** Writes the shares that come after the first {@code known}. */
@@ -131,6 +122,8 @@ public final class Shares {
         all.addAll(added);
         TreeEditor<ShareEntry> names = byName.edit();
         added.forEach(share -> names.put(Key.of(share.name()), share));
-        return new Shares(all, names.freeze());
+        TreeEditor<ShareEntry> naturalKeys = byNaturalKey.edit();
+        added.forEach(share -> naturalKeys.put(NaturalOrder.keyOf(share.name()), share));
+        return new Shares(all, names.freeze(), naturalKeys.freeze());
     }
 }

@@ -5,6 +5,7 @@ import dev.hawser.server.Server;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Secret;
+import dev.hawser.server.directory.SharePlacement;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
 import java.io.IOException;
@@ -25,7 +26,12 @@ public final class Founder {
      * @throws StartupException if the folder is in use, or the numbers don't fit together
      */
     public static Founding found(
-            ServerConfig config, int replicas, int groups, Map<Integer, String> zones, boolean forRestore) {
+            ServerConfig config,
+            int replicas,
+            int groups,
+            SharePlacement placement,
+            Map<Integer, String> zones,
+            boolean forRestore) {
         Map<Integer, Member> members = new TreeMap<>();
         config.seeds()
                 .forEach((id, address) ->
@@ -35,7 +41,8 @@ public final class Founder {
             var random = new SecureRandom();
             long cluster = random.nextLong(1, Long.MAX_VALUE);
             var secret = new Secret(random.nextLong(), random.nextLong());
-            var founding = new Founding(cluster, List.copyOf(members.values()), replicas, groups, forRestore, secret);
+            var founding = new Founding(
+                    cluster, List.copyOf(members.values()), replicas, groups, placement, forRestore, secret);
             try (FileDisk disk = FileDisk.lock(config.data())) {
                 Server.found(disk, founding);
             }

@@ -24,7 +24,7 @@ public final class DirectoryFile {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
     private static final List<String> NAMES = List.of("directory.a", "directory.b");
     private static final int MAGIC = 0x48574452;
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
     private static final int HEADER_BYTES = 12;
     private static final int MAX_BYTES = 64 << 20;
 

@@ -1,0 +1,84 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.keys.Cursor;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Tree;
+import dev.hawser.kernel.keys.TreeEditor;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the groups of the shares that one command creates.
+ *
+ * <p>Shares never move, and nobody says how many more will come. So a share joins the group of a neighbour by name only
+ * while that keeps the groups about as even as hashing would, and otherwise starts a run in the emptiest group. Runs
+ * grow with the cluster, and many shares created at once are cut into at most one run for each group.
+ */
+final class Dealer {
+    /** Up to so many shares are dealt out in turn whatever the placement: with so few, each may be a large part of the load. */
+    private static final int FEW_SHARES = 32;
+
+    private static final int FEW_SHARES_PER_GROUP = 4;
+
+    /** A group may exceed the mean by this many times its square root, which is what the fullest would by chance. */
+    private static final double SLACK_ROOTS = 1.2;
+
+    private static final double MAX_SLACK_FRACTION = 0.25;
+
+    private final List<ShareEntry> existing;
+    private final TreeEditor<ShareEntry> byNaturalKey;
+    private final int groupCount;
+    private final int[] counts;
+
+    Dealer(List<ShareEntry> existing, Tree<ShareEntry> byNaturalKey, int groupCount) {
+        this.existing = existing;
+        this.byNaturalKey = byNaturalKey.edit();
+        this.groupCount = groupCount;
+        counts = new int[groupCount + 1];
+        existing.forEach(share -> counts[share.group()]++);
+    }
+
+    /** Returns entries for the new names, by id. */
+    List<ShareEntry> deal(List<String> names, SharePlacement placement) {
+        int total = existing.size() + names.size();
+        boolean inRuns = placement == SharePlacement.NEIGHBOURS
+                && total > Math.max(FEW_SHARES, FEW_SHARES_PER_GROUP * groupCount);
+        List<ShareEntry> dealt = new ArrayList<>();
+        for (String name : inRuns ? NaturalOrder.sorted(names) : names) {
+            int id = existing.size() + dealt.size() + 1;
+            Key key = NaturalOrder.keyOf(name);
+            var share = new ShareEntry(id, name, inRuns ? groupBeside(key, limit(id, total)) : emptiest());
+            counts[share.group()]++;
+            byNaturalKey.put(key, share);
+            dealt.add(share);
+        }
+        return dealt;
+    }
+
+    /** Returns how many shares a group may have when there are so many, on the way to the total. */
+    private int limit(int count, int total) {
+        double mean = (double) count / groupCount;
+        double slack = Math.min(SLACK_ROOTS * Math.sqrt(mean), MAX_SLACK_FRACTION * mean);
+        return Math.max((int) Math.round(mean + slack), (total + groupCount - 1) / groupCount);
+    }
+
+    private int groupBeside(Key key, int limit) {
+        ShareEntry before = byNaturalKey.floor(key);
+        if (before != null && counts[before.group()] < limit) {
+            return before.group();
+        }
+        Cursor<ShareEntry> after = byNaturalKey.scan(new KeyRange(key, Key.RESERVED));
+        return after.next() && counts[after.value().group()] < limit
+                ? after.value().group()
+                : emptiest();
+    }
+
+    private int emptiest() {
+        int emptiest = 1;
+        for (int group = 2; group <= groupCount; group++) {
+            emptiest = counts[group] < counts[emptiest] ? group : emptiest;
+        }
+        return emptiest;
+    }
+}
