@@ -89,13 +89,17 @@ public sealed interface ToGroup extends Message {
     /**
      * Queues for a turn on this group's claims, or keeps the place: it lapses unless repeated within a second. The
      * answer is {@code TurnReady}. The id's next attempt ends the turn here.
+     *
+     * @param leaseMicros how long the process needs once it has the turn; or 0 if the turn is in several groups, as
+     *     only the lane can then tell when it has begun
      */
-    record QueueForTurn(int lane, TxId id, int request, long rank, String label, List<Claim> claims)
+    record QueueForTurn(int lane, TxId id, int request, long rank, long leaseMicros, String label, List<Claim> claims)
             implements ToGroup {
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(5).writeVarint(lane));
-            out.writeVarint(request).writeVarint(rank).writeString(label).writeList(claims, Claim::write);
+            out.writeVarint(request).writeVarint(rank).writeVarint(leaseMicros);
+            out.writeString(label).writeList(claims, Claim::write);
         }
     }
 
@@ -190,6 +194,7 @@ public sealed interface ToGroup extends Message {
                         in.readInt(),
                         TxId.read(in),
                         in.readInt(),
+                        in.readVarint(),
                         in.readVarint(),
                         in.readString(),
                         in.readList(Claim::read));

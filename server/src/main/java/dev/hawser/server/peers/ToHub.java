@@ -11,19 +11,18 @@ public sealed interface ToHub extends Message {
     /**
      * Continues a group's feed, for a hub that has exactly the previous index.
      *
-     * @param closed nothing at or below this time will come in a later feed
+     * @param closed for each share, nothing at or below its time will come in a later feed
      * @param entries pairs of a share (varint) and a {@code LogEntry}, in the order applied: they may lie above the
      *     closed time, and out of time order
      */
-    record Feed(int group, long previousIndex, long index, long closed, Slice entries) implements ToHub {
+    record Feed(int group, long previousIndex, long index, ClosedTimes closed, Slice entries) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(1)
+            closed.write(out.writeByte(1)
                     .writeVarint(group)
                     .writeVarint(previousIndex)
-                    .writeVarint(index)
-                    .writeVarint(closed)
-                    .writeSlice(entries);
+                    .writeVarint(index));
+            out.writeSlice(entries);
         }
     }
 
@@ -31,10 +30,10 @@ public sealed interface ToHub extends Message {
      * Starts the feed at an index, for a hub that had none or is too far behind. If the index is above the hub's, its
      * copies of the group's shares are useless; if not, this is a stray and means nothing.
      */
-    record FeedStart(int group, long index, long closed) implements ToHub {
+    record FeedStart(int group, long index, ClosedTimes closed) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(2).writeVarint(group).writeVarint(index).writeVarint(closed);
+            closed.write(out.writeByte(2).writeVarint(group).writeVarint(index));
         }
     }
 
@@ -76,8 +75,8 @@ public sealed interface ToHub extends Message {
     static ToHub read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Feed(in.readInt(), in.readVarint(), in.readVarint(), in.readVarint(), in.readSlice());
-            case 2 -> new FeedStart(in.readInt(), in.readVarint(), in.readVarint());
+            case 1 -> new Feed(in.readInt(), in.readVarint(), in.readVarint(), ClosedTimes.read(in), in.readSlice());
+            case 2 -> new FeedStart(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint());
             case 4 ->
                 new CopyChunk(

@@ -89,7 +89,14 @@ public final class StoreGroup {
                 .sum();
         List<GroupReport.HotObject> hottest = leader == null ? List.of() : leader.hottest(REPORT_LIMIT);
         return new GroupReport(
-                state.last(), state.closed(), state.shares().size(), objects, commits, denials, inDoubt, hottest);
+                state.last(),
+                state.closed().lowest(),
+                state.shares().size(),
+                objects,
+                commits,
+                denials,
+                inDoubt,
+                hottest);
     }
 
     public void close() {

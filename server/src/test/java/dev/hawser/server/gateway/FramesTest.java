@@ -58,8 +58,8 @@ class FramesTest {
     @Test
     void aCommitOnTwoGroupsIsNotShownUntilBothHaveDecidedIt() {
         ScriptedProcess watcher = scene.process(yard, berth);
-        long inYard = scene.first.prepare();
-        long inBerth = scene.second.prepare();
+        long inYard = scene.first.prepare(yard);
+        long inBerth = scene.second.prepare(berth);
         long time = Math.max(inYard, inBerth);
         scene.first.decide(inYard, time, yard, set("box", 1));
         scene.runMillis(500);
@@ -69,6 +69,19 @@ class FramesTest {
         scene.runMillis(20);
         assertThat(watcher.counters(yard)).containsKey("box");
         assertThat(watcher.counters(berth)).containsKey("box");
+    }
+
+    @Test
+    void anUndecidedCommitHoldsBackOnlyThoseWhoHaveAShareThatItWrites() {
+        ShareEntry neighbour = scene.gate;
+        ScriptedProcess concerned = scene.process(yard, neighbour);
+        ScriptedProcess bystander = scene.process(neighbour);
+        scene.first.prepare(yard);
+        scene.first.commit(neighbour, set("a", 1));
+        scene.runMillis(20);
+
+        assertThat(bystander.counters(neighbour)).containsKey("a");
+        assertThat(concerned.counters(neighbour)).isEmpty();
     }
 
     @Test
@@ -82,7 +95,7 @@ class FramesTest {
     @Test
     void entriesThatAreDecidedOutOfOrderArriveInTimeOrder() {
         ScriptedProcess watcher = scene.process(yard);
-        long early = scene.first.prepare();
+        long early = scene.first.prepare(yard);
         long late = scene.first.commit(yard, set("b", 1));
         scene.first.decide(early, early, yard, set("a", 1));
         scene.runMillis(20);
@@ -91,7 +104,7 @@ class FramesTest {
 
     @Test
     void aCopyThatIsAheadOfTheClosedTimeGetsWhatWasDecidedBelowItOnce() {
-        long early = scene.first.prepare();
+        long early = scene.first.prepare(yard);
         scene.first.commit(yard, add("n", 1));
         ScriptedProcess process = scene.process();
         process.askToOpen(yard);
@@ -148,7 +161,7 @@ class FramesTest {
         process.stopProbing();
         process.askToOpen(yard);
         scene.runMillis(50);
-        long holdingBack = scene.second.prepare();
+        long holdingBack = scene.second.prepare(berth);
         scene.runMillis(1);
         scene.first.commit(yard, set("a", 1));
         scene.first.servingCopies = true;
@@ -302,7 +315,7 @@ class FramesTest {
     @Test
     void aCommitLargerThanTheTailStillArrivesAsACommit() {
         ScriptedProcess watcher = scene.process(yard, berth);
-        long holdingBack = scene.second.prepare();
+        long holdingBack = scene.second.prepare(berth);
         scene.first.commit(yard, filler("large", 900_000));
         scene.runMillis(2_000);
         scene.second.decide(holdingBack, holdingBack, berth);

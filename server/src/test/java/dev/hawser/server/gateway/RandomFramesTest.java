@@ -119,7 +119,7 @@ class RandomFramesTest {
         }
         // Adds are the one thing that may be applied out of time order, and they show if one is applied twice.
         Change add = Scene.add("sum", 1 + random.nextInt(100));
-        long proposal = leader.prepare();
+        long proposal = leader.prepare(share);
         commits.add(new Commit(proposal, share, add));
         scene.loop.schedule(random.nextLong(40_000), () -> leader.decide(proposal, proposal, share, add));
     }

@@ -9,6 +9,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
@@ -22,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Plays one group's leader. It serves the feed, copies and latest times by itself, and leaves commits, votes and turns
@@ -49,11 +49,11 @@ final class ScriptedLeader {
     private final Map<Integer, ShareObjects> shares = new HashMap<>();
     private final TreeMap<Long, Feed> feedByPreviousIndex = new TreeMap<>();
     private final Map<Long, FrozenCopy> copies = new HashMap<>();
-    private final TreeSet<Long> proposals = new TreeSet<>();
+    private final TreeMap<Long, Integer> sharesByProposal = new TreeMap<>();
     private int term = 1;
     private long index = 1;
     private long last = 1;
-    private long closed = 1;
+    private ClosedTimes closed = ClosedTimes.of(last, new TreeMap<>());
     private long sentIndex;
 
     private record FrozenCopy(long index, List<byte[]> chunks) {}
@@ -75,20 +75,20 @@ final class ScriptedLeader {
 
     /** Commits changes to a share now, and returns the time. */
     long commit(ShareEntry share, Change... changes) {
-        long time = prepare();
+        long time = prepare(share);
         decide(time, time, share, changes);
         return time;
     }
 
-    /** Returns a proposal, which the closed time stays below until it is decided. */
-    long prepare() {
+    /** Returns a proposal, which the share's closed time stays below until it is decided. */
+    long prepare(ShareEntry share) {
         last = Math.max(last + 1, scene.clock.now());
-        proposals.add(last);
+        sharesByProposal.put(last, share.id());
         return last;
     }
 
     void decide(long proposal, long time, ShareEntry share, Change... changes) {
-        proposals.remove(proposal);
+        sharesByProposal.remove(proposal);
         var encoded = new ByteWriter();
         for (Change change : changes) {
             change.write(encoded);
@@ -146,12 +146,14 @@ final class ScriptedLeader {
     }
 
     private void answerLatest(long round) {
-        toHub(proposals.isEmpty() ? new ToHub.Latest(group, round, last) : new ToHub.Reached(group, round));
+        toHub(sharesByProposal.isEmpty() ? new ToHub.Latest(group, round, last) : new ToHub.Reached(group, round));
     }
 
     private void log(long time, byte[] entries) {
         last = Math.max(last, time);
-        closed = proposals.isEmpty() ? last : proposals.first() - 1;
+        var held = new TreeMap<Integer, Long>();
+        sharesByProposal.forEach((proposal, share) -> held.putIfAbsent(share, proposal - 1));
+        closed = ClosedTimes.of(last, held);
         feedByPreviousIndex.put(index, new Feed(group, index, index + 1, closed, Slice.of(entries)));
         index++;
         sendFeed();

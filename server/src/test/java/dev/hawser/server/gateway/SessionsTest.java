@@ -125,8 +125,8 @@ class SessionsTest {
     @Test
     void groupsThatOnlyWaitForUndecidedAttemptsDoNotCountAsCutOff() {
         ScriptedProcess process = scene.process(scene.yard);
-        scene.first.prepare();
-        scene.second.prepare();
+        scene.first.prepare(scene.yard);
+        scene.second.prepare(scene.berth);
         scene.runMillis(2_500);
         assertThat(process.closed).isFalse();
     }

@@ -45,7 +45,7 @@ class TurnTakingTest {
     void theGrantWaitsForEveryGroupAndForTheView() {
         TxId id = ask(process, 0, yard, berth);
         ready(scene.first, id, 0);
-        long undecided = scene.second.prepare();
+        long undecided = scene.second.prepare(berth);
         assertThat(process.take(TurnGranted.class)).isEmpty();
         ready(scene.second, id, scene.second.commit(berth, Scene.set("k", 5)));
         scene.runMillis(100);

@@ -3,8 +3,8 @@ package dev.hawser.server.gateway.frames;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
-import dev.hawser.server.gateway.hub.Alarm;
 import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.hub.ShareTap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,10 +59,12 @@ public final class Pacer {
         return () -> sessions -= slot.tasks.remove(task) ? 1 : 0;
     }
 
-    Timer whenClosed(GroupProgress group, long time, Runnable task) {
+    /** See {@link GroupWaits#add}. */
+    Timer whenClosed(ShareTap share, long time, Runnable task) {
+        GroupProgress group = share.progress();
         return waitsByGroup
-                .computeIfAbsent(group.group(), unused -> new GroupWaits(group))
-                .add(time, task);
+                .computeIfAbsent(group.group(), unused -> new GroupWaits(group, loop))
+                .add(share.share(), time, task);
     }
 
     /** Runs one step of a bulky frame. Each takes a task of its own, so a herd holds up other work for one step only. */
@@ -112,28 +114,6 @@ public final class Pacer {
                 schedule();
                 tasks.forEach(Runnable::run);
             }
-        }
-    }
-
-    private final class GroupWaits {
-        private final GroupProgress group;
-        private final TimeQueue queue = new TimeQueue();
-        private final Alarm alarm;
-
-        GroupWaits(GroupProgress group) {
-            this.group = group;
-            this.alarm = group.newAlarm(loop, this::ring);
-        }
-
-        Timer add(long time, Runnable task) {
-            Timer waiter = queue.add(time, task);
-            alarm.setFor(queue.earliest());
-            return waiter;
-        }
-
-        private void ring() {
-            queue.runThrough(group.closed());
-            alarm.setFor(queue.earliest());
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import java.util.Arrays;
@@ -71,21 +72,24 @@ final class ShareSet {
         return groups;
     }
 
-    /** Returns the lowest closed time among the groups, or the highest of all times if there are none. */
+    /** Returns the lowest closed time among the shares, or the highest of all times if there are none. */
     long closed() {
         long closed = Long.MAX_VALUE;
-        for (GroupProgress group : groups()) {
-            closed = Math.min(closed, group.closed());
+        for (OpenShare share : shares()) {
+            closed = Math.min(closed, share.tap().closed());
         }
         return closed;
     }
 
-    /** Returns the group with the lowest closed time. There must be one. */
-    GroupProgress hindmost() {
-        GroupProgress hindmost = groups()[0];
-        for (GroupProgress group : groups()) {
-            if (group.closed() < hindmost.closed()) {
-                hindmost = group;
+    /** Returns the share with the lowest closed time. There must be one. */
+    ShareTap hindmost() {
+        ShareTap hindmost = shares()[0].tap();
+        long lowest = Long.MAX_VALUE;
+        for (OpenShare share : shares()) {
+            long closed = share.tap().closed();
+            if (closed < lowest) {
+                lowest = closed;
+                hindmost = share.tap();
             }
         }
         return hindmost;

@@ -1,17 +1,20 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.hawser.server.peers.ClosedTimes;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Wakes one lane, once, when a group has closed a time. A lane that waits for nothing costs the hub no thread hop. */
+/** Wakes one lane, once, when a group has got far enough. A lane that waits for nothing costs the hub no thread hop. */
 public final class Alarm {
-    /** The time of an alarm that is not set. */
+    /** A time that is never reached. */
     public static final long NEVER = Long.MAX_VALUE;
 
     private final GroupProgress progress;
     private final Loop loop;
     private final Runnable task;
-    private final AtomicLong due = new AtomicLong(NEVER);
+    private final AtomicReference<@Nullable Predicate<ClosedTimes>> due = new AtomicReference<>();
 
     Alarm(GroupProgress progress, Loop loop, Runnable task) {
         this.progress = progress;
@@ -19,16 +22,16 @@ public final class Alarm {
         this.task = task;
     }
 
-    /** Replaces the time waited for. Only the alarm's own loop may call it. */
-    public void setFor(long time) {
-        due.set(time);
-        // The hub may have closed the time just before it could see the alarm.
+    /** Replaces the condition, which the hub's thread will test. Only the alarm's own loop may call it. */
+    public void setFor(Predicate<ClosedTimes> condition) {
+        due.set(condition);
+        // The hub may have got there just before it could see the alarm.
         ringIfDue();
     }
 
     void ringIfDue() {
-        long time = due.get();
-        if (time <= progress.closed() && due.compareAndSet(time, NEVER)) {
+        Predicate<ClosedTimes> condition = due.get();
+        if (condition != null && condition.test(progress.closed()) && due.compareAndSet(condition, null)) {
             loop.execute(task);
         }
     }

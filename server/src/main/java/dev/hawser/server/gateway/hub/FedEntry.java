@@ -9,7 +9,7 @@ import dev.hawser.kernel.objects.LogEntry;
  * @param index that of the feed
  * @param encoded the entry's own bytes, which go on to processes as they are
  */
-record FedEntry(HeldShare share, long index, LogEntry entry, Slice encoded) implements Comparable<FedEntry> {
+record FedEntry(long index, LogEntry entry, Slice encoded) implements Comparable<FedEntry> {
     long time() {
         return entry.time();
     }

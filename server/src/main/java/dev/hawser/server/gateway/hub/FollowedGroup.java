@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.peers.ToHub.Feed;
@@ -16,7 +17,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -33,12 +33,11 @@ final class FollowedGroup {
     private final TailPolicy policy;
     private final Map<Integer, HeldShare> shares = new LinkedHashMap<>();
 
-    /** Entries above the closed time. The group parks whatever holds that back for two seconds, which bounds them. */
-    private final PriorityQueue<FedEntry> unclosed = new PriorityQueue<>();
+    /** The shares that have entries above their closed times. */
+    private final List<HeldShare> unclosed = new ArrayList<>();
 
-    private final List<HeldShare> touched = new ArrayList<>();
     private final List<HeldShare> settling = new ArrayList<>();
-    private long closed;
+    private ClosedTimes closed = ClosedTimes.NONE;
     private long ticks;
 
     FollowedGroup(
@@ -95,12 +94,17 @@ final class FollowedGroup {
         }
         byte[] array = feed.entries().array();
         for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
-            HeldShare share = shares.get(in.readInt());
+            int id = in.readInt();
+            HeldShare share = shares.get(id);
             int start = in.position();
             LogEntry entry = LogEntry.read(in);
-            invariant(entry.time() > closed, "an entry at %s is fed after the close of %s", entry.time(), closed);
+            invariant(
+                    entry.time() > closed.ofShare(id), "an entry at %s is fed after its time has closed", entry.time());
             if (share != null) {
-                unclosed.add(new FedEntry(share, feed.index(), entry, new Slice(array, start, in.position() - start)));
+                if (!share.hasUnclosed()) {
+                    unclosed.add(share);
+                }
+                share.take(new FedEntry(feed.index(), entry, new Slice(array, start, in.position() - start)));
             }
         }
         close(feed.closed());
@@ -110,32 +114,26 @@ final class FollowedGroup {
         copier.take(chunk);
     }
 
-    private void close(long time) {
-        closed = Math.max(closed, time);
-        while (!unclosed.isEmpty() && unclosed.element().time() <= closed) {
-            FedEntry fed = unclosed.remove();
-            HeldShare share = fed.share();
-            share.add(fed);
-            if (!share.touched) {
-                share.touched = true;
-                touched.add(share);
-            }
+    private void close(ClosedTimes times) {
+        closed = times;
+        for (HeldShare share : unclosed) {
+            share.close(closedTimeOf(share));
         }
-        for (HeldShare share : touched) {
-            share.touched = false;
-            share.publish(closed);
-        }
-        touched.clear();
+        unclosed.removeIf(share -> share.isDiscarded() || !share.hasUnclosed());
         if (!settling.isEmpty()) {
-            settling.removeIf(share -> share.isDiscarded() || share.publish(closed));
+            settling.removeIf(share -> share.isDiscarded() || share.publish(closedTimeOf(share)));
         }
         progress.close(closed);
     }
 
     private void onLoaded(HeldShare share) {
-        if (!share.publish(closed)) {
+        if (!share.publish(closedTimeOf(share))) {
             settling.add(share);
         }
+    }
+
+    private long closedTimeOf(HeldShare share) {
+        return closed.ofShare(share.tap().share());
     }
 
     void leaderChanged() {
@@ -153,7 +151,7 @@ final class FollowedGroup {
      */
     void tick(int limitBytes, Predicate<ShareTap> forget) {
         ticks++;
-        policy.tick(closed);
+        policy.tick(closed.lowest());
         if (!isInUse()) {
             return;
         }
@@ -178,7 +176,8 @@ final class FollowedGroup {
             shares.remove(share.tap().share());
             share.discard();
         } else if (share.isLive()) {
-            folder.fold(share, policy.foldThrough(share.tail(), limitBytes), closed - settings.deleteRetentionMicros());
+            long deletesThrough = closed.lowest() - settings.deleteRetentionMicros();
+            folder.fold(share, policy.foldThrough(share.tail(), limitBytes), deletesThrough);
         } else if (isOverfull(share)) {
             // The copy is so late that a newer one is cheaper than the entries that it would need.
             load(share.tap());

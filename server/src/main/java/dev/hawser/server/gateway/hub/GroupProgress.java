@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.peers.ClosedTimes;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,7 +23,7 @@ public final class GroupProgress {
     private final AtomicLong wanted = new AtomicLong();
     private final AtomicInteger silentTicks = new AtomicInteger();
     final AtomicBoolean roundRequested = new AtomicBoolean();
-    private volatile long closed;
+    private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private long fedAtMicros;
     private int fullFeedsInARow;
@@ -40,7 +41,7 @@ public final class GroupProgress {
         return group;
     }
 
-    public long closed() {
+    public ClosedTimes closed() {
         return closed;
     }
 
@@ -111,12 +112,10 @@ public final class GroupProgress {
         busyUntilMicros = fullFeedsInARow == BUSY_FEEDS ? nowMicros + BUSY_GAP_MICROS : Long.MIN_VALUE;
     }
 
-    void close(long time) {
-        if (time > closed) {
-            closed = time;
-            for (Alarm alarm : alarms) {
-                alarm.ringIfDue();
-            }
+    void close(ClosedTimes times) {
+        closed = times;
+        for (Alarm alarm : alarms) {
+            alarm.ringIfDue();
         }
     }
 

@@ -7,6 +7,7 @@ import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ final class HeldShare {
     private final ShareTap tap;
     private final long firstIndex;
     private final Tail tail;
+
+    /** Entries above the closed time. The group parks whatever holds that back for two seconds, which bounds them. */
+    private final PriorityQueue<FedEntry> unclosed = new PriorityQueue<>();
+
     private final List<FedEntry> early = new ArrayList<>();
     private long earlyBytes;
     private @Nullable ShareObjects objects;
@@ -29,9 +34,6 @@ final class HeldShare {
     private long baseTime;
     private @Nullable ShareCopy base;
     private boolean discarded;
-
-    /** Whether it has entries that are not published yet. */
-    boolean touched;
 
     /** Whether it waits for the folder, or is being folded. */
     boolean folding;
@@ -54,8 +56,27 @@ final class HeldShare {
         return firstIndex;
     }
 
+    void take(FedEntry fed) {
+        unclosed.add(fed);
+    }
+
+    boolean hasUnclosed() {
+        return !unclosed.isEmpty();
+    }
+
+    /** Shows lanes the entries that the closed time has passed. */
+    void close(long closed) {
+        int before = unclosed.size();
+        while (!unclosed.isEmpty() && unclosed.element().time() <= closed) {
+            add(unclosed.remove());
+        }
+        if (unclosed.size() < before) {
+            publish(closed);
+        }
+    }
+
     /** Takes an entry that the closed time has passed. They come in the order of the share's log. */
-    void add(FedEntry fed) {
+    private void add(FedEntry fed) {
         if (objects == null) {
             early.add(fed);
             earlyBytes += fed.encoded().length();

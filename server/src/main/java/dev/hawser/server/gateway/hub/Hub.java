@@ -139,7 +139,7 @@ public final class Hub {
 
     private void take(ToHub message) {
         if (message instanceof Feed feed) {
-            clock.witness(feed.closed());
+            clock.witness(feed.closed().last());
             progress(feed.group()).fed(feed.entries().length() > 0, loop.nowMicros());
             group(feed.group()).take(feed);
         } else if (message instanceof FeedStart start) {

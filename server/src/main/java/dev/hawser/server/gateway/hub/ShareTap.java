@@ -25,8 +25,13 @@ public final class ShareTap {
         return progress;
     }
 
+    /** Returns the time at or below which nothing more will enter the share's log. */
+    public long closed() {
+        return progress.closed().ofShare(share);
+    }
+
     /**
-     * Returns a window that is complete up to any closed time of the group that was read before this call, or null
+     * Returns a window that is complete up to any closed time that was read before this call, or null
      * while the hub has no usable copy.
      */
     public @Nullable ShareWindow window() {

@@ -59,9 +59,9 @@ public final class Routes {
         leaders.send(courier, group, message);
     }
 
-    /** Has a quiet group close the time, which must be a server's and never a process's. */
+    /** Has a quiet group log the time, which must be a server's and never a process's. */
     public void want(GroupProgress group, long time) {
-        if (group.closed() < time && !group.isBusy(loop.nowMicros())) {
+        if (group.closed().last() < time && !group.isBusy(loop.nowMicros())) {
             // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
             ask(group, time, Math.max(time, clock.now()));
         }
@@ -69,7 +69,7 @@ public final class Routes {
 
     /** Like {@link #want}, for a group that probably has a batch on its way that will do. */
     public void wantJust(GroupProgress group, long time) {
-        if (group.closed() < time && !group.isBusy(loop.nowMicros())) {
+        if (group.closed().last() < time && !group.isBusy(loop.nowMicros())) {
             ask(group, time, time);
         }
     }

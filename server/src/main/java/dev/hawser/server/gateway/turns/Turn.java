@@ -63,8 +63,9 @@ final class Turn {
     }
 
     void queue(String label, Map<Integer, List<Claim>> claimsByGroup) {
+        long leaseMicros = claimsByGroup.size() == 1 ? terms.leaseMicros : 0;
         claimsByGroup.forEach((group, claims) -> {
-            var message = new ToGroup.QueueForTurn(routes.lane(), id, request, terms.rank, label, claims);
+            var message = new ToGroup.QueueForTurn(routes.lane(), id, request, terms.rank, leaseMicros, label, claims);
             requests.put(group, Encoded.of(message, terms.bytes / claimsByGroup.size() + 16));
         });
         notReady.addAll(requests.keySet());

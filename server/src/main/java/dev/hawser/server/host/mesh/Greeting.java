@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Greeting(int version, long clusterId, int from, int to, int loop, String address) {
     /** Covers the framing and every message between servers. */
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     static final int MAX_BYTES = 1024;
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The last steps of a group's feed. Every replica keeps them, so that hubs carry on where they were after a failover. */
 public final class FeedTail {
     private static final int STEP_OVERHEAD_BYTES = 128;
+    private static final long HOLD_BYTES = 12;
 
     /** Room for the largest attempt and the rest of its batch, and still less than a link to a process can carry. */
     private static final int MAX_STEP_BYTES = Attempt.MAX_BYTES + (6 << 20);
@@ -35,7 +36,9 @@ public final class FeedTail {
             return;
         }
         byPreviousIndex.put(step.previousIndex(), new Kept(step, endOffset));
-        endOffset += step.entries().length + STEP_OVERHEAD_BYTES;
+        endOffset += step.entries().length
+                + STEP_OVERHEAD_BYTES
+                + HOLD_BYTES * step.closed().heldCount();
         // The oldest step is not counted, so one huge commit does not push hubs off the tail.
         while (bytesAfter(byPreviousIndex.firstEntry().getValue().step().index()) > limitBytes) {
             byPreviousIndex.pollFirstEntry();

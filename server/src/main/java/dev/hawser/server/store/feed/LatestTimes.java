@@ -40,7 +40,7 @@ public final class LatestTimes {
         if (waiting.size() < MAX_WAITING) {
             waiting.add(new Question(server, round, mustClose));
         }
-        if (state.last() - state.closed() > NOTICEABLE_WAIT_MICROS) {
+        if (state.last() - state.closed().lowest() > NOTICEABLE_WAIT_MICROS) {
             context.sendToHub(server, new ToHub.Reached(context.group(), round));
         }
     }

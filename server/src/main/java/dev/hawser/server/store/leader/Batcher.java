@@ -39,14 +39,14 @@ final class Batcher {
     private record Item(@Nullable Command command, Callback callback) {}
 
     /** A batch that has been proposed. */
-    private record Flight(Batch batch, List<Item> items) {}
+    private record Flight(Batch batch, List<Item> items, long proposedAtMicros) {}
 
     /** A commit that is decided, at a time that the stamps have not reached. */
     private record Due(long time, Item item) {}
 
     private final GroupContext context;
     private final Replica replica;
-    private final Lag lag;
+    private final Stamps stamps;
     private final PriorityQueue<Due> early = new PriorityQueue<>(Comparator.comparingLong(Due::time));
     private final Deque<Item> queued = new ArrayDeque<>();
     private final Deque<Flight> inFlight = new ArrayDeque<>();
@@ -60,8 +60,8 @@ final class Batcher {
     private long lingerUntilMicros = Long.MAX_VALUE;
     private boolean stopped;
 
-    Batcher(GroupContext context, Replica replica, Lag lag) {
-        this.lag = lag;
+    Batcher(GroupContext context, Replica replica, Stamps stamps) {
+        this.stamps = stamps;
         this.context = context;
         this.replica = replica;
     }
@@ -86,9 +86,10 @@ final class Batcher {
         log(command, callback);
     }
 
-    /** Logs a commit once the stamps reach its proposal: sooner would drag them forward, and later would hold views. */
+    /** Logs a commit once the stamps reach its time. Sooner would drag them forward. */
     void logAt(long time, Command command, Callback callback) {
-        if (lag.micros() == 0) {
+        noteComing(time);
+        if (time <= stamp()) {
             log(command, callback);
         } else {
             early.add(new Due(time, new Item(command, callback)));
@@ -120,7 +121,7 @@ final class Batcher {
 
     /** Makes sure that a batch stamped with the time, or a later one, is on its way. */
     void reach(long time) {
-        context.clock().witness(time);
+        noteComing(time);
         wantedClock = Math.max(wantedClock, time);
         catchUp();
     }
@@ -145,9 +146,10 @@ final class Batcher {
     }
 
     void onApplied(List<@Nullable Vote> votes) {
-        List<Item> items = inFlight.remove().items();
+        Flight flight = inFlight.remove();
+        stamps.onRound(context.nowMicros() - flight.proposedAtMicros());
         Iterator<@Nullable Vote> nextVote = votes.iterator();
-        for (Item item : items) {
+        for (Item item : flight.items()) {
             item.callback().onApplied(item.command() == null ? null : nextVote.next());
         }
         if (hurried) {
@@ -182,8 +184,13 @@ final class Batcher {
         }
     }
 
+    /** Keeps the wait for a time short however far behind this clock is, yet lets no proposal pull the clock along. */
+    private void noteComing(long time) {
+        context.clock().witness(time - Stamps.MAX_HEADROOM_MICROS);
+    }
+
     private long stamp() {
-        return Math.max(proposedClock, context.clock().now() - lag.micros());
+        return Math.max(proposedClock, stamps.stamp());
     }
 
     private void hurry() {
@@ -206,7 +213,7 @@ final class Batcher {
         while (!early.isEmpty() && early.element().time() <= proposedClock) {
             queued.add(early.remove().item());
         }
-        var batch = new Batch(proposedClock, context.clock().now(), new ArrayList<>());
+        var batch = new Batch(proposedClock, stamps.proposal(), new ArrayList<>());
         List<Item> items = new ArrayList<>();
         ByteWriter out = Batch.header(batch.clock(), batch.earliestProposal());
         while (!queued.isEmpty() && out.size() < FULL_BATCH_BYTES) {
@@ -219,7 +226,7 @@ final class Batcher {
         }
         hurried = !queued.isEmpty();
         overtaking = false;
-        inFlight.add(new Flight(batch, items));
+        inFlight.add(new Flight(batch, items, context.nowMicros()));
         replica.propose(out.toArray());
         catchUp();
     }

@@ -39,7 +39,7 @@ public final class Leader {
     private final GroupContext context;
     private final GroupState state;
     private final int term;
-    private final Lag lag;
+    private final Stamps stamps;
     private final Batcher batcher;
     private final VoteExchange exchange;
     private final Turns turns;
@@ -60,9 +60,9 @@ public final class Leader {
         this.context = context;
         this.state = state;
         this.term = term;
-        lag = new Lag(context.loop());
-        batcher = new Batcher(context, replica, lag);
-        exchange = new VoteExchange(context, state, batcher, lag);
+        stamps = new Stamps(context.loop(), context.clock());
+        batcher = new Batcher(context, replica, stamps);
+        exchange = new VoteExchange(context, state, batcher, stamps);
         turns = new Turns(state, new TurnsHost());
         admission = new Admission(context, state, batcher, turns, exchange, hotObjects);
         feeds = new Feeds(context, state, tail);
@@ -144,7 +144,7 @@ public final class Leader {
     public void onApplied(Applier.Result result) {
         feeds.onApplied();
         batcher.onApplied(result.votes());
-        latestTimes.onApplied(result.step().closed());
+        latestTimes.onApplied(result.step().closed().lowest());
         recheck();
         // Forgetting a little with every few batches avoids one long stall.
         if (context.nowMicros() - forgotAtMicros >= Leaders.ANNOUNCE_PERIOD_MICROS && batcher.isBusy()) {
@@ -174,6 +174,7 @@ public final class Leader {
 
     /** Lets go on whatever was waiting for a turn or a mark. Some waits end with time alone, hence the timer. */
     private void recheck() {
+        turns.endOverdue();
         admission.retryWaiting();
         turns.grantReady();
         recheckSoon();
@@ -193,7 +194,7 @@ public final class Leader {
     }
 
     private void recheckSoon() {
-        if (!recheckScheduled && (admission.hasWaiting() || turns.hasWaitingAtFront())) {
+        if (!recheckScheduled && (admission.hasWaiting() || turns.needsRecheck())) {
             recheckScheduled = true;
             context.loop().schedule(RECHECK_MICROS, () -> {
                 recheckScheduled = false;
@@ -244,7 +245,7 @@ public final class Leader {
 
         @Override
         public void onLongQueue() {
-            lag.onLongQueue();
+            stamps.onLongQueue();
         }
 
         @Override

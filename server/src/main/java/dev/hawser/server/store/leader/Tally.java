@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Tally {
     final long startedAtMicros;
     long askedAtMicros;
+    long votedAtMicros;
     boolean askedByOthers;
     /** Whether the command that ends this tally is on its way into the log. */
     boolean closing;
@@ -34,6 +35,7 @@ final class Tally {
     Tally(long nowMicros) {
         startedAtMicros = nowMicros;
         askedAtMicros = nowMicros;
+        votedAtMicros = nowMicros;
     }
 
     void add(int group, Vote vote) {

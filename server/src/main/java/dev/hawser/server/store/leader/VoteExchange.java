@@ -35,12 +35,12 @@ final class VoteExchange {
     private final GroupContext context;
     private final GroupState state;
     private final Batcher batcher;
-    private final Lag lag;
+    private final Stamps stamps;
     private final long leadingSinceMicros;
     private final Map<AttemptId, Tally> tallies = new LinkedHashMap<>();
 
-    VoteExchange(GroupContext context, GroupState state, Batcher batcher, Lag lag) {
-        this.lag = lag;
+    VoteExchange(GroupContext context, GroupState state, Batcher batcher, Stamps stamps) {
+        this.stamps = stamps;
         this.context = context;
         this.state = state;
         this.batcher = batcher;
@@ -59,6 +59,7 @@ final class VoteExchange {
         if (state.undecided().get(attempt) != null) {
             Tally tally = tallyOf(attempt);
             tally.spares = spares;
+            tally.votedAtMicros = context.nowMicros();
             decideIfReady(attempt, tally);
         } else if (vote instanceof Vote.Committed) {
             tallies.remove(attempt);
@@ -214,9 +215,8 @@ final class VoteExchange {
         Command decision = tally.decision(prepared);
         tally.closing = decision != null;
         if (decision instanceof Command.Commit commit) {
-            context.clock().witness(commit.time());
-            lag.onVotesIn(context.clock().now() - prepared.proposal());
-            batcher.logAt(prepared.proposal(), commit, unused -> tallies.remove(attempt));
+            stamps.onVotesIn(context.nowMicros() - tally.votedAtMicros);
+            batcher.logAt(commit.time(), commit, unused -> tallies.remove(attempt));
         } else if (decision != null) {
             batcher.log(decision, unused -> tallies.remove(attempt));
         }

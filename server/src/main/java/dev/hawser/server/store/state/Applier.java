@@ -15,6 +15,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.Effects;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.Stored;
@@ -34,7 +35,7 @@ public final class Applier {
     private final GroupState state;
     private final Validator validator;
     private final long earliestProposal;
-    private final long closedBefore;
+    private final ClosedTimes closedBefore;
     private final ByteWriter feed = new ByteWriter(1024);
 
     private Applier(GroupState state, Batch batch) {
@@ -63,11 +64,8 @@ public final class Applier {
             commands.forEach(command -> votes.add(applier.apply(command)));
         }
         var step = new FeedStep(state.index, index, state.closed(), applier.feed.toArray());
-        invariant(
-                step.closed() >= applier.closedBefore,
-                "closed time %s follows %s",
-                step.closed(),
-                applier.closedBefore);
+        long lowestBefore = applier.closedBefore.lowest();
+        invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
         return new Result(votes, step);
     }
@@ -204,7 +202,8 @@ public final class Applier {
     private void publish(Attempt attempt, long time, BiConsumer<Part, EntryWriter> changes) {
         for (Part part : attempt.parts()) {
             if (!part.writes().isEmpty()) {
-                invariant(time > closedBefore, "an entry at %s lies within the closed time %s", time, closedBefore);
+                long closed = closedBefore.ofShare(part.share());
+                invariant(time > closed, "an entry at %s lies within the closed time %s", time, closed);
                 var entry =
                         new EntryWriter(state.shares.computeIfAbsent(part.share(), unused -> new ShareObjects()), time);
                 changes.accept(part, entry);

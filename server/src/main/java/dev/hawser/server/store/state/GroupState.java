@@ -3,6 +3,7 @@ package dev.hawser.server.store.state;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.ShareObjects;
@@ -39,14 +40,14 @@ public final class GroupState {
         return last;
     }
 
-    /** Returns the time at or below which nothing more will enter the shares' logs. */
-    public long closed() {
-        return undecided.below(last, Prepared::holdsViewsBack);
+    /** Returns the time for each share at or below which nothing more will enter its log. */
+    public ClosedTimes closed() {
+        return ClosedTimes.of(last, undecided.holdsBelow(last));
     }
 
     /** Returns the time up to which every proposal of this group, past or future, has been decided. */
     public long settled() {
-        return undecided.below(last, prepared -> true);
+        return undecided.belowAll(last);
     }
 
     /** Returns the highest group that this one has shared an attempt with. */

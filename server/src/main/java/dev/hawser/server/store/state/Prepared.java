@@ -44,7 +44,7 @@ public final class Prepared {
         return parked;
     }
 
-    /** Tells whether the group's closed time must stay below this attempt's proposal. */
+    /** Tells whether the closed times of the shares that it writes must stay below its proposal. */
     public boolean holdsViewsBack() {
         return writes && !parked;
     }

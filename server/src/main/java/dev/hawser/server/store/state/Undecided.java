@@ -1,5 +1,6 @@
 package dev.hawser.server.store.state;
 
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import java.util.Collection;
@@ -7,7 +8,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts that a group has prepared and not yet decided, and their marks. */
@@ -45,14 +47,27 @@ public final class Undecided {
         return attempts.keySet().stream().anyMatch(attempt -> attempt.id().equals(id));
     }
 
-    /** Returns the time, lowered to lie below the proposal of each attempt that passes the test. */
-    long below(long time, Predicate<Prepared> test) {
+    /** Returns the time, lowered to lie below the proposal of each attempt. */
+    long belowAll(long time) {
         long result = time;
         for (Prepared prepared : attempts.values()) {
-            if (test.test(prepared)) {
-                result = Math.min(result, prepared.proposal() - 1);
-            }
+            result = Math.min(result, prepared.proposal() - 1);
         }
         return result;
+    }
+
+    /** Returns the shares whose logs could still get an entry at or below the time, and how far each is complete. */
+    NavigableMap<Integer, Long> holdsBelow(long time) {
+        NavigableMap<Integer, Long> heldByShare = new TreeMap<>();
+        for (Prepared prepared : attempts.values()) {
+            if (prepared.holdsViewsBack() && prepared.proposal() <= time) {
+                for (Part part : prepared.attempt().parts()) {
+                    if (!part.writes().isEmpty()) {
+                        heldByShare.merge(part.share(), prepared.proposal() - 1, Math::min);
+                    }
+                }
+            }
+        }
+        return heldByShare;
     }
 }

@@ -28,6 +28,7 @@ final class Ticket {
     Mailbox lane;
     long renewedAtMicros;
     long grantedAtMicros;
+    long endsAtMicros;
 
     Ticket(ToGroup.QueueForTurn request, Mailbox lane, long nowMicros) {
         this.request = request;

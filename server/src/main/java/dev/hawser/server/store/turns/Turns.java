@@ -56,6 +56,7 @@ public final class Turns {
     private final GroupState state;
     private final Host host;
     private final Map<TxId, Ticket> tickets = new LinkedHashMap<>();
+    private final Leases leases = new Leases();
     private final Set<Ticket> atFront = new LinkedHashSet<>();
     private final ClaimTable<Seniority> allClaims = new ClaimTable<>(Comparator.naturalOrder());
     private final ClaimTable<Seniority> frontClaims = new ClaimTable<>(Comparator.naturalOrder());
@@ -99,6 +100,13 @@ public final class Turns {
             if (next.stage == Ticket.Stage.BEHIND) {
                 takePlace(next);
             }
+        }
+    }
+
+    public void endOverdue() {
+        long now = host.nowMicros();
+        for (Ticket late = leases.overdue(now); late != null; late = leases.overdue(now)) {
+            leave(late.request.id(), Integer.MAX_VALUE);
         }
     }
 
@@ -154,13 +162,15 @@ public final class Turns {
             if (!threatened.contains(ticket.seniority) && isClear(ticket) && !queueBehindOlder(ticket)) {
                 moveTo(Ticket.Stage.GRANTED, ticket);
                 ticket.grantedAtMicros = host.nowMicros();
+                leases.start(ticket);
                 sendGrant(ticket);
             }
         }
     }
 
-    public boolean hasWaitingAtFront() {
-        return !atFront.isEmpty();
+    /** Tells whether time alone could let a turn come. */
+    public boolean needsRecheck() {
+        return !atFront.isEmpty() || !leases.isEmpty();
     }
 
     private void renew(Ticket ticket, Mailbox lane) {
@@ -203,6 +213,7 @@ public final class Turns {
             frontClaims.remove(ticket.claims(), ticket.seniority);
         } else if (ticket.stage == Ticket.Stage.GRANTED) {
             grantedClaims.remove(ticket.claims(), ticket.seniority);
+            leases.end(ticket, host.nowMicros());
         }
         ticket.stage = stage;
         if (stage == Ticket.Stage.AT_FRONT) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.net.NettyLink;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.store.state.FeedStep;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,6 @@ class FeedTailTest {
     }
 
     private void add(long previousIndex, int bytes) {
-        tail.add(new FeedStep(previousIndex, previousIndex + 1, previousIndex, new byte[bytes]));
+        tail.add(new FeedStep(previousIndex, previousIndex + 1, ClosedTimes.NONE, new byte[bytes]));
     }
 }

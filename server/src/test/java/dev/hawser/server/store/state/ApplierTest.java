@@ -16,6 +16,7 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import org.jspecify.annotations.Nullable;
@@ -63,13 +64,13 @@ class ApplierTest {
     void aPreparedWriterHoldsTheClosedTimeAndItsMarksAcrossARestart() {
         Attempt move = group.attempt(B, put(A));
         group.prepare(move);
-        long held = group.state().closed();
+        long held = group.state().closed().ofShare(SHARE);
         group.restartFromCheckpoint();
 
         assertDenied(group.commit(group.attempt(A, put(Key.of("c")))), Denial.Reason.BLOCKED);
         Attempt overwritesItsRead = group.attempt(put(B));
         assertThat(group.commit(overwritesItsRead)).as("waits, with no vote").isNull();
-        assertThat(group.state().closed()).isEqualTo(held);
+        assertThat(group.state().closed().ofShare(SHARE)).isEqualTo(held);
 
         group.apply(new Command.Commit(AttemptId.of(move), 1_000));
         assertThat(group.commit(overwritesItsRead))
@@ -78,13 +79,25 @@ class ApplierTest {
     }
 
     @Test
+    void aPreparedWriterHoldsOnlyTheSharesThatItWrites() {
+        Attempt move = group.attempt(put(A));
+        group.prepare(move);
+        group.commit(group.attempt(put(B)));
+
+        ClosedTimes closed = group.state().closed();
+        assertThat(closed.ofShare(SHARE)).isLessThan(group.state().last());
+        assertThat(closed.ofShare(SHARE + 1)).isEqualTo(group.state().last());
+    }
+
+    @Test
     void parkingFreesTheClosedTimeAndLeavesADoubtUntilTheDecision() {
         Attempt move = group.attempt(put(A));
         group.prepare(move);
-        long proposal = group.state().closed() + 1;
+        long proposal = group.state().closed().ofShare(SHARE) + 1;
 
         group.apply(new Command.Park(AttemptId.of(move)));
-        assertThat(group.state().closed()).isEqualTo(group.state().last());
+        assertThat(group.state().closed().ofShare(SHARE))
+                .isEqualTo(group.state().last());
         assertThat(group.state().share(SHARE).objects().firstIn(Doubt.KEYS)).isNotNull();
         assertDenied(group.commit(group.attempt(put(A))), Denial.Reason.IN_DOUBT);
 

@@ -30,7 +30,7 @@ public final class ScriptedGroup {
     public Attempt attempt(Object... steps) {
         var part = new Part(SHARE, only(Span.class, steps), only(Guard.class, steps), only(Write.class, steps));
         births++;
-        return new Attempt(new TxId(0, 1, births), 1, births, state.closed(), 0, List.of(part));
+        return new Attempt(new TxId(0, 1, births), 1, births, state.closed().lowest(), 0, List.of(part));
     }
 
     public @Nullable Vote commit(Attempt attempt) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class TurnsTest {
     private static final Key HOT = Key.of("hot");
     private static final Key OTHER = Key.of("other");
+    private static final long LEASE_MICROS = Micros.ofMillis(30);
 
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
@@ -105,6 +106,43 @@ class TurnsTest {
         assertThat(granted).endsWith(next.id());
     }
 
+    @Test
+    void aHolderWhoseGatewayHasStalledDelaysTheNextOnlyByItsLease() {
+        Attempt stalled = increment();
+        Attempt next = increment();
+        queue(stalled);
+        queue(next);
+
+        passTime(LEASE_MICROS - 1);
+        assertThat(granted).containsExactly(stalled.id());
+        passTime(1);
+        assertThat(granted).containsExactly(stalled.id(), next.id());
+        assertThat(turns.holdOff(stalled, false)).as("the older may still win").isNull();
+    }
+
+    @Test
+    void leasesAllowForTheUsualWayToTheHolder() {
+        for (int turn = 0; turn < 50; turn++) {
+            Attempt far = increment();
+            queue(far);
+            passTime(LEASE_MICROS - 1);
+            turns.leave(far.id(), 1);
+        }
+        Attempt holder = increment();
+        queue(holder);
+        queue(increment());
+
+        passTime(2 * LEASE_MICROS);
+
+        assertThat(granted).endsWith(holder.id());
+    }
+
+    private void passTime(long micros) {
+        now += micros;
+        turns.endOverdue();
+        turns.grantReady();
+    }
+
     private Attempt increment() {
         return group.attempt(HOT, put(HOT));
     }
@@ -112,7 +150,7 @@ class TurnsTest {
     private void queue(Attempt attempt) {
         turns.queue(
                 new Mailbox(1, Mailbox.Kind.LANE, 0),
-                new ToGroup.QueueForTurn(0, attempt.id(), 1, attempt.rank(), "", Claim.of(attempt)));
+                new ToGroup.QueueForTurn(0, attempt.id(), 1, attempt.rank(), LEASE_MICROS, "", Claim.of(attempt)));
         turns.grantReady();
     }
 }

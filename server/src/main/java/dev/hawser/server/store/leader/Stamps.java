@@ -1,0 +1,88 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.peers.ClusterClock;
+
+/**
+ * Chooses the times in a leader's batches, so that views wait as little as they can. Any choice is safe, since a commit
+ * always gets a time above {@code last}. On a quiet group both are simply the present.
+ *
+ * <p>An undecided attempt holds the shares that it writes below its proposal. A busy group therefore proposes a time
+ * that lies ahead by some <em>headroom</em>. The votes are usually in before the stamps get there, and the attempt has
+ * then held nobody back.
+ *
+ * <p>The next writer in the queue for an object needs a view that holds the previous one's commit, and so waits for its
+ * other groups to log that time too. A group with such a queue stamps its batches with a <em>lag</em>, at a time that the
+ * others have logged already. Its views are older by as much. See {@code journal/closed-times.md}.
+ */
+final class Stamps {
+    /** Slower votes and rounds come from a fault, and say nothing of the usual. */
+    private static final long SLOWEST_MICROS = Micros.ofMillis(10);
+
+    private static final double SMOOTHING = 1.0 / 64;
+    private static final double HEADROOM_VOTE_WAITS = 1.3;
+
+    /** Another group may have just begun a round, and only the one after that logs the present. */
+    private static final double LAG_ROUNDS = 2;
+
+    /** No proposal lies further ahead of its leader's clock. */
+    static final long MAX_HEADROOM_MICROS = (long) (HEADROOM_VOTE_WAITS * SLOWEST_MICROS);
+
+    /** With fewer attempts on several groups than one in this long, there is seldom anybody for one to hold back. */
+    private static final long BUSY_GAP_MICROS = Micros.ofMillis(10);
+
+    private static final long MEMORY_MICROS = Micros.ofSeconds(2);
+
+    private final Loop loop;
+    private final ClusterClock clock;
+    private double voteWaitMicros;
+    private double roundMicros;
+    private double votesGapMicros = 2 * BUSY_GAP_MICROS;
+    private long votesInAtMicros;
+    private long queuedAtMicros;
+
+    Stamps(Loop loop, ClusterClock clock) {
+        this.loop = loop;
+        this.clock = clock;
+        votesInAtMicros = loop.nowMicros() - MEMORY_MICROS;
+        queuedAtMicros = votesInAtMicros;
+    }
+
+    /** Returns the time for a batch that is proposed now. */
+    long stamp() {
+        boolean viewsSpanGroups = isRecent(votesInAtMicros);
+        return clock.now() - (viewsSpanGroups && isRecent(queuedAtMicros) ? (long) (LAG_ROUNDS * roundMicros) : 0);
+    }
+
+    /** Returns the proposal for the attempts that such a batch prepares. */
+    long proposal() {
+        boolean busy = votesGapMicros < BUSY_GAP_MICROS && isRecent(votesInAtMicros);
+        return clock.now() + (busy ? (long) (HEADROOM_VOTE_WAITS * voteWaitMicros) : 0);
+    }
+
+    /** Notes how long a batch took from being proposed to being applied. */
+    void onRound(long micros) {
+        roundMicros = smoothed(roundMicros, Math.min(micros, SLOWEST_MICROS));
+    }
+
+    /** Notes how long after this group's own vote on an attempt the others' were in. */
+    void onVotesIn(long sinceOwnVoteMicros) {
+        long now = loop.nowMicros();
+        voteWaitMicros = smoothed(voteWaitMicros, Math.min((long) roundMicros + sinceOwnVoteMicros, SLOWEST_MICROS));
+        votesGapMicros = smoothed(votesGapMicros, Math.min(now - votesInAtMicros, MEMORY_MICROS));
+        votesInAtMicros = now;
+    }
+
+    void onLongQueue() {
+        queuedAtMicros = loop.nowMicros();
+    }
+
+    private boolean isRecent(long atMicros) {
+        return loop.nowMicros() - atMicros < MEMORY_MICROS;
+    }
+
+    private static double smoothed(double mean, long sample) {
+        return mean + SMOOTHING * ((double) sample - mean);
+    }
+}

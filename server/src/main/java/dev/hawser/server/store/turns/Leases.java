@@ -1,0 +1,53 @@
+package dev.hawser.server.store.turns;
+
+import dev.hawser.kernel.runtime.Micros;
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes turns back that are not used in time. The lane does so too, but cannot when it is the one that has stalled,
+ * and counts only from when it has sent the view. Meanwhile all who queue behind would wait.
+ *
+ * <p>Being wrong costs little. The late holder still wins if its attempt comes before the next one's. If not, it
+ * queues again at its old rank, with twice the lease.
+ */
+final class Leases {
+    private static final double SMOOTHING = 1.0 / 16;
+
+    /** A lease is what the process needs. For the way there and back, it is given so many usual turns on top. */
+    private static final int USUAL_TURNS = 2;
+
+    /** One holder with a long body says nothing of the way. */
+    private static final long SLOWEST_TURN_MICROS = Micros.ofMillis(200);
+
+    private final TreeSet<Ticket> running = new TreeSet<>(
+            Comparator.<Ticket>comparingLong(ticket -> ticket.endsAtMicros).thenComparing(ticket -> ticket.seniority));
+
+    private double usualTurnMicros;
+
+    void start(Ticket ticket) {
+        if (ticket.request.leaseMicros() > 0) {
+            ticket.endsAtMicros =
+                    ticket.grantedAtMicros + ticket.request.leaseMicros() + (long) (USUAL_TURNS * usualTurnMicros);
+            running.add(ticket);
+        }
+    }
+
+    void end(Ticket ticket, long nowMicros) {
+        if (running.remove(ticket) && nowMicros < ticket.endsAtMicros) {
+            long heldMicros = Math.min(nowMicros - ticket.grantedAtMicros, SLOWEST_TURN_MICROS);
+            usualTurnMicros += SMOOTHING * (heldMicros - usualTurnMicros);
+        }
+    }
+
+    /** Returns a ticket whose lease has run out, or null. */
+    @Nullable
+    Ticket overdue(long nowMicros) {
+        return !running.isEmpty() && running.first().endsAtMicros <= nowMicros ? running.first() : null;
+    }
+
+    boolean isEmpty() {
+        return running.isEmpty();
+    }
+}
