@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call that has lost asks the leaders for: which keys, and for how long. */
 final class Turn {
-    private static final long LEAST_LEASE_MICROS = Micros.ofMillis(20);
+    private static final long LEAST_LEASE_MICROS = Micros.ofMillis(10);
     private static final long LONGEST_LEASE_MICROS = Micros.ofSeconds(30);
     private static final int MAX_DOUBLINGS = 9;
     private static final int MAX_LOSSES = 64;
