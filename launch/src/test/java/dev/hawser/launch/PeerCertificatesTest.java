@@ -119,8 +119,14 @@ class PeerCertificatesTest {
     private String greet(Socket socket) throws IOException {
         socket.connect(Addresses.resolve(address));
         var greeting =
-                ByteBuffer.allocate(39).putInt(Preamble.PEER.magic()).putInt(27).putInt(-1);
-        greeting.putInt(1).putLong(0).putInt(2).putInt(1).putInt(0).put("a:1".getBytes(StandardCharsets.UTF_8));
+                ByteBuffer.allocate(47).putInt(Preamble.PEER.magic()).putInt(35).putInt(-1);
+        greeting.putInt(2)
+                .putLong(0)
+                .putInt(2)
+                .putLong(7)
+                .putInt(1)
+                .putInt(0)
+                .put("a:1".getBytes(StandardCharsets.UTF_8));
         socket.getOutputStream().write(greeting.array());
         var in = new DataInputStream(socket.getInputStream());
         int length = in.readInt() & Integer.MAX_VALUE;

@@ -36,10 +36,15 @@ public final class ServerMain {
         Logger log = LoggerFactory.getLogger(ServerMain.class);
         // State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
         Consumer<Throwable> halt = failure -> {
+            boolean mistake = failure instanceof StartupException;
             try {
-                log.error("Server {} halts, and the others carry on without it", config.id(), failure);
+                if (mistake) {
+                    log.error(failure.getMessage());
+                } else {
+                    log.error("Server {} halts, and the others carry on without it", config.id(), failure);
+                }
             } finally {
-                Runtime.getRuntime().halt(FAILED);
+                Runtime.getRuntime().halt(mistake ? WRONG_CONFIGURATION : FAILED);
             }
         };
         HostedServer server = HostedServer.start(config, halt);

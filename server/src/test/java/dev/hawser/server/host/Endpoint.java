@@ -29,6 +29,7 @@ public final class Endpoint implements AutoCloseable {
     public final ServerConfig config;
     public final NettyMesh mesh;
     public final Port port;
+    private boolean closed;
 
     public Endpoint(int id, Map<String, String> settings) {
         var all = new HashMap<>(Map.of("id", "" + id, "data", "unused", "listen", freeAddress()));
@@ -56,9 +57,17 @@ public final class Endpoint implements AutoCloseable {
 
     @Override
     public void close() {
+        assertThat(closeAndTakeFailures()).isEmpty();
+    }
+
+    public List<Throwable> closeAndTakeFailures() {
+        if (closed) {
+            return List.of();
+        }
+        closed = true;
         port.close();
         loops.forEach(NettyLoop::close);
-        assertThat(failures).isEmpty();
+        return failures;
     }
 
     private static String freeAddress() {

@@ -8,6 +8,7 @@ import dev.hawser.net.channel.Tagged;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,9 +42,41 @@ final class Doorman extends ChannelInboundHandlerAdapter {
             Framing.LENGTH_AND_TAG.refuse(channel, objection);
             return;
         }
+        if (heard.loop() == Greeting.ROLL_CALL) {
+            sayAndClose(channel, new Tagged(Tags.GREETING, answer.encode()));
+            return;
+        }
         onAdmitted.run();
-        mesh.addressBook().heardFrom(heard.from(), heard.address());
-        move(channel, new Inbound(mesh, heard, answer), mesh.loops().get(answer.loop()));
+        var unused = mesh.runs()
+                .claim(heard.from(), heard.run())
+                .thenAcceptAsync(
+                        verdict -> {
+                            switch (verdict) {
+                                case ADMITTED -> admit(channel, heard, answer);
+                                case TWIN -> refuseTwin(channel, heard.from());
+                                case TRY_AGAIN -> channel.close();
+                            }
+                        },
+                        channel.eventLoop());
+    }
+
+    private void admit(Channel channel, Greeting heard, Greeting answer) {
+        if (channel.isActive()) {
+
+            mesh.addressBook().heardFrom(heard.from(), heard.address());
+            move(channel, new Inbound(mesh, heard, answer), mesh.loops().get(answer.loop()));
+        }
+    }
+
+    private void refuseTwin(Channel channel, int server) {
+        String address = String.valueOf(mesh.addressBook().addressOf(server));
+        LOG.warn("Refused a second server {}, from {}: the first runs at {}", server, channel.remoteAddress(), address);
+        sayAndClose(channel, new Tagged(Tags.TWIN, address.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static void sayAndClose(Channel channel, Tagged lastWords) {
+        channel.writeAndFlush(lastWords.toBuffer());
+        channel.close();
     }
 
     /** The sender waits for the answer, so no bytes are on their way while the channel is between loops. */

@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
  * What two servers tell each other before anything else. The version comes first, so that all else may change with it.
  *
  * @param clusterId zero while the speaker does not know its cluster
- * @param loop the index of the receiver's loop that the connection is for
+ * @param run a random number that tells the speaker's process from any other with its id
+ * @param loop the index of the receiver's loop that the connection is for, or {@link #ROLL_CALL}
  * @param address where the speaker listens
  */
-record Greeting(int version, long clusterId, int from, int to, int loop, String address) {
+record Greeting(int version, long clusterId, int from, long run, int to, int loop, String address) {
     /** Covers the framing and every message between servers. */
     static final int VERSION = 2;
+
+    /** Asks only for the answering greeting. */
+    static final int ROLL_CALL = -1;
 
     static final int MAX_BYTES = 1024;
 
@@ -28,6 +32,7 @@ record Greeting(int version, long clusterId, int from, int to, int loop, String 
                 .putInt(version)
                 .putLong(clusterId)
                 .putInt(from)
+                .putLong(run)
                 .putInt(to)
                 .putInt(loop)
                 .put(address.getBytes(StandardCharsets.UTF_8));
@@ -42,12 +47,13 @@ record Greeting(int version, long clusterId, int from, int to, int loop, String 
             var in = ByteBuffer.wrap(first.message());
             int version = in.getInt();
             if (version != VERSION) {
-                return new Greeting(version, 0, 0, 0, 0, "");
+                return new Greeting(version, 0, 0, 0, 0, 0, "");
             }
             var greeting = new Greeting(
                     version,
                     in.getLong(),
                     in.getInt(),
+                    in.getLong(),
                     in.getInt(),
                     in.getInt(),
                     StandardCharsets.UTF_8.decode(in).toString());

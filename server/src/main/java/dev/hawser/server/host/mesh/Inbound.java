@@ -28,6 +28,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     private final NettyMesh mesh;
     private final Greeting heard;
     private final Greeting answer;
+    private final Runs.Seat seat;
     private final NettyLoop loop;
     private final Set<Integer> redirectedLately = new HashSet<>();
     private Consumer<MalformedException> onMalformed = unused -> {};
@@ -37,6 +38,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
         this.mesh = mesh;
         this.heard = heard;
         this.answer = answer;
+        this.seat = mesh.runs().seat(heard.from());
         this.loop = mesh.loops().get(answer.loop());
     }
 
@@ -51,7 +53,9 @@ final class Inbound extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object read) {
-        if (!context.channel().isOpen() || !mesh.stillAgrees(answer.clusterId(), heard.clusterId())) {
+        if (!context.channel().isOpen()
+                || !seat.isHeldBy(heard.run())
+                || !mesh.stillAgrees(answer.clusterId(), heard.clusterId())) {
             context.close();
             return;
         }

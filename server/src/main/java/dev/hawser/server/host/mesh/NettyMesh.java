@@ -5,15 +5,21 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.net.NettyLoop;
+import dev.hawser.net.channel.Addresses;
 import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.MessageDecoder;
+import dev.hawser.net.channel.Preamble;
 import dev.hawser.net.channel.Sockets;
+import dev.hawser.net.channel.Tagged;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.security.ServerTls;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelPipeline;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +35,11 @@ public final class NettyMesh implements Mesh {
     /** Both ends set it, since it also bounds how long they delay acknowledgements. */
     static final int RESEND_MICROS = 10_000;
 
+    private static final int CONNECT_TIMEOUT_MILLIS = 700;
+
     private final int self;
+    private final long run = new SecureRandom().nextLong() | 1;
+    private final Runs runs = new Runs(server -> RollCall.ask(this, server));
     private final String ownAddress;
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
     private final @Nullable ServerTls tls;
@@ -146,13 +156,37 @@ public final class NettyMesh implements Mesh {
     }
 
     Greeting greeting(int to, int loopIndex) {
-        return new Greeting(Greeting.VERSION, clusterId, self, to, loopIndex, ownAddress);
+        return new Greeting(Greeting.VERSION, clusterId, self, run, to, loopIndex, ownAddress);
+    }
+
+    /** Connects to another server and greets it. The handler gets what comes back. */
+    ChannelFuture dial(NettyLoop loop, String address, Greeting greeting, ChannelHandler... handlers) {
+        ChannelFuture connecting =
+                Sockets.connect(loop.eventLoop(), Addresses.parse(address), CONNECT_TIMEOUT_MILLIS, pipeline -> {
+                    Sockets.resendAfter(pipeline.channel(), RESEND_MICROS);
+                    if (tls != null) {
+                        pipeline.addLast(tls.newConnectingHandler(pipeline.channel()));
+                    }
+                    pipeline.addLast(new MessageDecoder(Framing.LENGTH_AND_TAG, Greeting.MAX_BYTES))
+                            .addLast(handlers);
+                });
+        return connecting.addListener(result -> {
+            if (result.isSuccess()) {
+                connecting.channel().write(Preamble.PEER.toBuffer());
+                connecting.channel().writeAndFlush(new Tagged(Tags.GREETING, greeting.encode()).toBuffer());
+            }
+        });
+    }
+
+    /** Tells whether the other end has shown itself to be a server, or need not. */
+    boolean isServer(Channel channel) {
+        return tls == null || ServerTls.isFromServer(channel);
     }
 
     /** Returns why this server must not talk to the other end of the channel, or null. */
     @Nullable
     String objection(Channel channel, Greeting heard, long ownClusterId) {
-        if (tls != null && !ServerTls.isFromServer(channel)) {
+        if (!isServer(channel)) {
             return "a server needs a certificate from the servers' authority that names " + ServerTls.SERVER_URI;
         }
         return heard.objection(self, ownClusterId);
@@ -167,9 +201,8 @@ public final class NettyMesh implements Mesh {
         return loops;
     }
 
-    @Nullable
-    ServerTls tls() {
-        return tls;
+    Runs runs() {
+        return runs;
     }
 
     AddressBook addressBook() {

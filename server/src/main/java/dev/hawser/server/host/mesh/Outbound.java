@@ -2,25 +2,20 @@ package dev.hawser.server.host.mesh;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
-import dev.hawser.net.channel.Addresses;
 import dev.hawser.net.channel.Failures;
 import dev.hawser.net.channel.Framing;
-import dev.hawser.net.channel.MessageDecoder;
 import dev.hawser.net.channel.Outbox;
-import dev.hawser.net.channel.Preamble;
-import dev.hawser.net.channel.Sockets;
 import dev.hawser.net.channel.Tagged;
 import dev.hawser.net.channel.TurnedAwayException;
-import dev.hawser.server.host.security.ServerTls;
+import dev.hawser.server.host.config.StartupException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPipeline;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +31,6 @@ final class Outbound {
     /** Shorter than the receiver's, so that nothing is sent to a connection that the receiver is closing. */
     private static final int IDLE_SECONDS = Inbound.IDLE_SECONDS / 2;
 
-    private static final int CONNECT_TIMEOUT_MILLIS = 700;
     private static final long TICK_MICROS = Micros.ofMillis(100);
     private static final int SILENT_TICKS = 10;
 
@@ -50,6 +44,7 @@ final class Outbound {
     private final Sender sender;
     private final NettyLoop loop;
     private final int server;
+    private final Runs.Seat seat;
     private final int loopIndex;
     private final Outbox outbox;
     private @Nullable Connection connection;
@@ -60,6 +55,7 @@ final class Outbound {
         this.sender = sender;
         this.loop = loop;
         this.server = server;
+        this.seat = mesh.runs().seat(server);
         this.loopIndex = loopIndex;
         this.outbox = new Outbox(loop, Framing.LENGTH_AND_TAG, this::afterFlush);
     }
@@ -93,7 +89,7 @@ final class Outbound {
             rest("its address is not known", false);
         } else {
             connection = new Connection();
-            connection.open(Addresses.parse(address));
+            connection.open(address);
         }
     }
 
@@ -118,14 +114,12 @@ final class Outbound {
         private boolean awaitingAnswer;
         private int silentTicks;
 
-        void open(InetSocketAddress address) {
+        void open(String address) {
             ChannelFuture connecting =
-                    Sockets.connect(loop.eventLoop(), address, CONNECT_TIMEOUT_MILLIS, this::addHandlers);
+                    mesh.dial(loop, address, greeting, new IdleStateHandler(IDLE_SECONDS, 0, 0), this);
             channel = connecting.channel();
             connecting.addListener(result -> {
                 if (result.isSuccess()) {
-                    connecting.channel().write(Preamble.PEER.toBuffer());
-                    connecting.channel().writeAndFlush(new Tagged(Tags.GREETING, greeting.encode()).toBuffer());
                     expectAnswer();
                 } else {
                     fail(Failures.describe(result.cause()), false);
@@ -133,20 +127,9 @@ final class Outbound {
             });
         }
 
-        private void addHandlers(ChannelPipeline pipeline) {
-            Sockets.resendAfter(pipeline.channel(), NettyMesh.RESEND_MICROS);
-            ServerTls tls = mesh.tls();
-            if (tls != null) {
-                pipeline.addLast(tls.newConnectingHandler(pipeline.channel()));
-            }
-            pipeline.addLast(
-                    new IdleStateHandler(IDLE_SECONDS, 0, 0),
-                    new MessageDecoder(Framing.LENGTH_AND_TAG, Greeting.MAX_BYTES),
-                    this);
-        }
-
         boolean isOutdated() {
-            return answer != null && !mesh.stillAgrees(greeting.clusterId(), answer.clusterId());
+            return answer != null
+                    && (!mesh.stillAgrees(greeting.clusterId(), answer.clusterId()) || !seat.isHeldBy(answer.run()));
         }
 
         void expectAnswer() {
@@ -178,12 +161,21 @@ final class Outbound {
             awaitingAnswer = !context.channel().isWritable();
             silentTicks = 0;
             Tagged message = (Tagged) read;
-            if (answer == null) {
+            if (message.tag() == Tags.TWIN && mesh.isServer(context.channel())) {
+                onTwin(new String(message.message(), StandardCharsets.UTF_8));
+            } else if (answer == null) {
                 onGreeted(context.channel(), Greeting.decode(message));
             } else if (message.tag() == Tags.REDIRECT) {
                 var in = ByteBuffer.wrap(message.message());
                 sender.redirect(server, in.getInt(), in.getInt());
             }
+        }
+
+        private void onTwin(String otherAddress) {
+            fail("it knows another server with this id", false);
+            loop.fail(new StartupException(
+                    "Another server with the id %d is running at %s, so this one ends. Give each server an id and a data folder of its own, and never start a copy of one"
+                            .formatted(mesh.self(), otherAddress)));
         }
 
         private void onGreeted(Channel ready, Greeting heard) {
@@ -193,6 +185,7 @@ final class Outbound {
                 return;
             }
             answer = heard;
+            mesh.runs().answered(server, heard.run());
             mesh.addressBook().reached(server);
             outbox.sendTo(ready);
         }

@@ -13,6 +13,9 @@ final class Tags {
     /** Back to the sender: a mailbox's tag and the index of its loop, as two four-byte numbers. */
     static final int REDIRECT = -3;
 
+    /** Back to the sender, in place of a greeting: where another process with the sender's id runs. See {@link Runs}. */
+    static final int TWIN = -4;
+
     private static final int NUMBER_BITS = 24;
 
     private Tags() {}

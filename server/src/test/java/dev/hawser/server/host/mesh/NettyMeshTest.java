@@ -17,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -92,7 +93,7 @@ class NettyMeshTest {
             one.mesh.locate(2, "127.0.0.1:" + impostor.getLocalPort());
             one.mesh.send(group(2, 0), new byte[1]);
             try (Socket silent = impostor.accept()) {
-                write(silent, new Greeting(Greeting.VERSION, 0, 2, 1, 0, two.address()));
+                write(silent, new Greeting(Greeting.VERSION, 0, 2, 7, 1, 0, two.address()));
                 one.mesh.locate(2, two.address());
 
                 sendUntilDelivered();
@@ -129,10 +130,14 @@ class NettyMeshTest {
     void mismatchedServersAreToldWhy() throws Exception {
         two.mesh.joinCluster(0xA);
 
-        assertThat(answerTo(new Greeting(9, 0xA, 1, 2, 0, "a:1"))).contains("version 1, not 9");
-        assertThat(answerTo(new Greeting(1, 0xB, 1, 2, 0, "a:1"))).contains("000a and server 1 in cluster");
-        assertThat(answerTo(new Greeting(1, 0xA, 1, 3, 0, "a:1"))).contains("server 2's, not server 3's");
-        assertThat(answerTo(new Greeting(1, 0xA, 2, 2, 0, "a:1"))).contains("each needs its own");
+        assertThat(answerTo(new Greeting(9, 0xA, 1, 7, 2, 0, "a:1")))
+                .contains("version " + Greeting.VERSION + ", not 9");
+        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xB, 1, 7, 2, 0, "a:1")))
+                .contains("000a and server 1 in cluster");
+        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 1, 7, 3, 0, "a:1")))
+                .contains("server 2's, not server 3's");
+        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 2, 7, 2, 0, "a:1")))
+                .contains("each needs its own");
     }
 
     @Test
@@ -146,6 +151,49 @@ class NettyMeshTest {
         one.mesh.send(group(2, 0), new byte[1]);
 
         assertThat(delivered.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
+    void aSecondServerWithOneIdIsNeverHeardAndIsToldToEnd() throws Exception {
+        open(two, 0);
+        sendUntilDelivered();
+
+        // A copied configuration advertises the original's address, too.
+        for (var more : List.of(Map.entry("zone", "elsewhere"), Map.entry("advertise", one.address()))) {
+            try (var twin = new Endpoint(1, Map.ofEntries(Map.entry("seeds.2", two.address()), more))) {
+                sendUntilToldToEnd(twin, one.address());
+            }
+        }
+        sendUntilDelivered();
+    }
+
+    @Test
+    void aServerThatWasReplacedWhilePausedIsNoLongerHeard() throws Exception {
+        open(two, 0);
+        sendUntilDelivered();
+        var paused = new CompletableFuture<Void>().completeOnTimeout(null, 50, TimeUnit.SECONDS);
+        one.loops.get(0).execute(paused::join);
+
+        try (var standIn = new Endpoint(1, Map.of("seeds.2", two.address()))) {
+            standIn.mesh.send(group(2, 0), new byte[1]);
+            while (two.mesh.runs().seat(1).isHeldBy(one.mesh.greeting(2, 0).run())) {
+                Thread.sleep(10);
+            }
+            delivered.take();
+            paused.complete(null);
+
+            sendUntilToldToEnd(one, standIn.address());
+        }
+    }
+
+    private void sendUntilToldToEnd(Endpoint twin, String otherAddress) throws InterruptedException {
+        byte[] mark = {9, 9};
+        while (twin.failures.isEmpty()) {
+            twin.mesh.send(group(2, 0), mark);
+            Thread.sleep(10);
+        }
+        assertThat(twin.closeAndTakeFailures().get(0)).hasMessageContaining("id 1 is running at " + otherAddress);
+        assertThat(delivered).noneMatch(delivery -> Arrays.equals(delivery.message(), mark));
     }
 
     private void sendToAllGroups() throws InterruptedException {

@@ -1,0 +1,52 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.net.channel.Tagged;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.CompletableFuture;
+
+/** A connection that only asks which run of a server is at its address. See {@link Runs}. */
+final class RollCall extends ChannelInboundHandlerAdapter {
+    /** Shorter than a sender waits for the answer to its greeting, which may be waiting for this. */
+    private static final long PATIENCE_MICROS = Micros.ofSeconds(2);
+
+    private final NettyMesh mesh;
+    private final CompletableFuture<Long> answering = new CompletableFuture<>();
+
+    private RollCall(NettyMesh mesh) {
+        this.mesh = mesh;
+    }
+
+    /** Completes with the run that answers, or with {@link Runs#NONE}. */
+    static CompletableFuture<Long> ask(NettyMesh mesh, int server) {
+        String address = mesh.addressBook().addressOf(server);
+        if (address == null) {
+            return CompletableFuture.completedFuture(Runs.NONE);
+        }
+        var call = new RollCall(mesh);
+        var loop = mesh.loops().get(0);
+        ChannelFuture connecting = mesh.dial(loop, address, mesh.greeting(server, Greeting.ROLL_CALL), call);
+        connecting.channel().closeFuture().addListener(closed -> call.answering.complete(Runs.NONE));
+        loop.schedule(PATIENCE_MICROS, () -> {
+            call.answering.complete(Runs.NONE);
+            connecting.channel().close();
+        });
+        return call.answering;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object read) {
+        Greeting heard = Greeting.decode((Tagged) read);
+        if (mesh.objection(context.channel(), heard, mesh.clusterId()) == null) {
+            answering.complete(heard.run());
+        }
+        context.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        context.close();
+    }
+}
