@@ -101,5 +101,5 @@ its deletes (heap and checkpoint), a gateway that does (heap), and a ledger that
 | A packet of 2 million items | The session is not read for a microsecond an item. A bulk load sends such packets, so they cannot be refused | Each still holds up its lane once, and many sessions can take turns at it |
 | A packet of millions of tiny messages | 65,536, or the session ends | |
 | An honest upload of over 10 s | Bytes count as signs of life; the port ends a drip | |
-| Sessions of one identity | Three quarters of a gateway's | Two identities can fill it, and without tokens everybody is an admin |
+| Sessions of one identity | At first three quarters of a gateway's, so two identities could fill it, and one with many sessions could take a lane's whole budget of commits. Now the last quarter of each is kept for identities that have little | About 500 identities can fill it, and without tokens everybody is an admin |
 | An origin for each transaction | 4 a session, then 10,000 and 2 a second for the identity on each lane | Each new session brings 4 more |

@@ -11,6 +11,7 @@ import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.peers.ToGroup.Validate;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayDeque;
@@ -31,12 +32,36 @@ class LimitsTest {
         scene.identities.put("greedy", new Identity("greedy", 1, Identity.FOREVER, List.of()));
         scene.identities.put("modest", new Identity("modest", 2, Identity.FOREVER, List.of()));
         List<ScriptedProcess> taken =
-                IntStream.range(0, 6).mapToObj(i -> scene.processAs("greedy")).toList();
+                IntStream.range(0, 5).mapToObj(i -> scene.processAs("greedy")).toList();
+        assertThat(taken).noneMatch(session -> session.closed);
 
         assertThat(scene.processAs("greedy").goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
         assertThat(scene.processAs("modest").closed).isFalse();
-        taken.get(0).disconnect();
+        taken.subList(0, 2).forEach(ScriptedProcess::disconnect);
         assertThat(scene.processAs("greedy").closed).isFalse();
+    }
+
+    @Test
+    void identitiesTogetherCannotTakeTheLastSessions() {
+        List.of(1, 2, 3)
+                .forEach(owner -> scene.identities.put(
+                        "user " + owner, new Identity("user", owner, Identity.FOREVER, List.of())));
+        IntStream.range(0, 8).forEach(i -> scene.processAs("user " + (1 + i % 2)));
+
+        assertThat(scene.processAs("user 3").closed).isFalse();
+    }
+
+    @Test
+    void identitiesWithManySessionsCannotTakeALanesLastRoomForWork() {
+        var budget = new Budget(1_000, 1_000, 1 << 20);
+        for (int session = 0; session < 100; session++) {
+            Budget.Account greedy = budget.newAccount(new Identity("greedy", session % 2, Identity.FOREVER, List.of()));
+            IntStream.range(0, 1_000).forEach(i -> greedy.tryTake(1));
+        }
+
+        assertThat(budget.newAccount(new Identity("modest", 2, Identity.FOREVER, List.of()))
+                        .tryTake(1))
+                .isTrue();
     }
 
     @Test

@@ -72,7 +72,7 @@ public final class Commits {
     }
 
     public Committer newCommitter(Caller caller) {
-        return new Committer(caller, budget.newAccount());
+        return new Committer(caller, budget.newAccount(caller.identity()));
     }
 
     public int inFlightCount() {

@@ -5,6 +5,7 @@ import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.gateway.lane.Reserve;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,7 @@ public final class Reception {
     private final Catalog catalog;
     private final AtomicInteger sessions = new AtomicInteger();
     private final Map<Integer, Integer> sessionsByOwner = new HashMap<>();
+    private int identified;
     private volatile boolean draining;
 
     public Reception(int maxSessions, Hub hub, Catalog catalog) {
@@ -57,17 +59,19 @@ public final class Reception {
         return sessions.getAndUpdate(count -> Math.min(count + 1, maxSessions)) < maxSessions;
     }
 
-    /** Counts a session to its identity, unless that would leave others less than a quarter of the places. */
+    /** Counts a session to its identity. The last quarter of the places is only for identities that have few. */
     synchronized boolean tryEnterAs(Identity identity) {
         int own = sessionsByOwner.getOrDefault(identity.owner(), 0);
-        if (own >= maxSessions - maxSessions / 4 && !identity.isAdmin()) {
+        if (!identity.isAdmin() && Reserve.isClosedTo(own, identified, maxSessions)) {
             return false;
         }
+        identified++;
         sessionsByOwner.put(identity.owner(), own + 1);
         return true;
     }
 
     synchronized void leaveAs(Identity identity) {
+        identified--;
         sessionsByOwner.computeIfPresent(identity.owner(), (owner, own) -> own == 1 ? null : own - 1);
     }
 

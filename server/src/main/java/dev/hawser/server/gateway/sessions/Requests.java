@@ -43,7 +43,7 @@ final class Requests {
         this.caller = caller;
         this.frames = frames;
         this.origins = origins;
-        this.account = services.requests().newAccount();
+        this.account = services.requests().newAccount(caller.identity());
         this.loop = services.routes().loop();
     }
 

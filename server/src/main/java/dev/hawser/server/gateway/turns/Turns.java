@@ -43,7 +43,7 @@ public final class Turns {
     }
 
     public TurnTaker newTaker(Caller caller) {
-        return new TurnTaker(caller, budget.newAccount());
+        return new TurnTaker(caller, budget.newAccount(caller.identity()));
     }
 
     public int count() {

@@ -21,6 +21,7 @@ final class Admissions {
     private final AtomicLong partialBytes = new AtomicLong();
     private final AtomicInteger clients = new AtomicInteger();
     private final Set<Channel> strangers = new LinkedHashSet<>();
+    private final Set<Channel> silentClients = new LinkedHashSet<>();
     private final AtomicIntegerArray loadByLane;
 
     Admissions(int maxClients, int lanes) {
@@ -47,20 +48,41 @@ final class Admissions {
         strangers.add(channel);
         if (strangers.size() > MAX_STRANGERS) {
             Channel oldest = strangers.iterator().next();
-            strangers.remove(oldest);
+            removeStranger(oldest);
             oldest.close();
         }
     }
 
     synchronized void removeStranger(Channel channel) {
         strangers.remove(channel);
+        silentClients.remove(channel);
     }
 
     /** Counts a client until its channel closes, and tells whether there was room for it. */
     boolean admitClient(Channel channel) {
-        boolean fits = clients.incrementAndGet() <= maxClients;
+        boolean fits = clients.incrementAndGet() <= maxClients || closeOldestSilentClient();
+        if (fits) {
+            addSilentClient(channel);
+        }
         channel.closeFuture().addListener(closed -> clients.decrementAndGet());
         return fits;
+    }
+
+    private synchronized void addSilentClient(Channel channel) {
+        if (strangers.contains(channel)) {
+            silentClients.add(channel);
+        }
+    }
+
+    /** Makes room, if some client's place is taken by a connection that has not even shown a token. */
+    private synchronized boolean closeOldestSilentClient() {
+        if (silentClients.isEmpty()) {
+            return false;
+        }
+        Channel oldest = silentClients.iterator().next();
+        removeStranger(oldest);
+        oldest.close();
+        return true;
     }
 
     int clients() {

@@ -106,6 +106,22 @@ class PortTest {
     }
 
     @Test
+    void socketsThatSayNothingCannotKeepAClientOut() throws Exception {
+        try (Socket second = server.connect();
+                Socket third = server.connect();
+                Socket fourth = server.connect()) {
+            for (Socket silent : List.of(second, third, fourth)) {
+                out(silent).writeInt(Preamble.CLIENT.magic());
+            }
+            while (server.port.clients() < 4) {
+                Thread.sleep(5);
+            }
+
+            greeted().close();
+        }
+    }
+
+    @Test
     void aServerThatIsOnlyAStoreSaysSo() throws IOException {
         try (var store = new Endpoint(2, Map.of("roles", "store"));
                 Socket socket = store.connect()) {
