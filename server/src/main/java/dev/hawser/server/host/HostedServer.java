@@ -1,5 +1,6 @@
 package dev.hawser.server.host;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.Server;
@@ -16,6 +17,8 @@ import dev.hawser.server.host.port.Port;
 import dev.hawser.server.host.security.JwtAuthenticator;
 import dev.hawser.server.host.security.ServerTls;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -31,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class HostedServer {
     private static final Logger LOG = LoggerFactory.getLogger(HostedServer.class);
     private static final int STOP_TIMEOUT_SECONDS = 15;
+    private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(30);
 
     /** What to close, the last opened first. */
     private final Deque<AutoCloseable> opened;
@@ -45,7 +49,7 @@ public final class HostedServer {
     /**
      * Reads the data folder and starts listening.
      *
-     * @param onFailure hears of a bug or a failed disk, after which the server must not go on
+     * @param onFailure hears of a bug, a failed disk or another server with this id, after which the server must not go on
      * @throws StartupException if something is wrong that an operator can mend
      */
     public static HostedServer start(ServerConfig config, Consumer<Throwable> onFailure) {
@@ -80,12 +84,27 @@ public final class HostedServer {
         var lanes = new Lanes(server.lanes().stream().map(NettyLoop.class::cast).toList(), server::accept);
         var services = new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE);
         Port port = keep(opened, new Port(config, world.networkLoop(), services));
+        if (tls != null) {
+            warnOfExpiry(tls.expiry(), world.networkLoop());
+        }
         if (config.monitor() != null) {
             var metrics = new ServerMetrics(server, port, world.mesh().counters(), world.loops(), config.data());
             keep(opened, metrics);
+            if (tls != null) {
+                metrics.showCertificate(tls.expiry());
+            }
             keep(opened, new Monitor(config.monitor(), metrics::scrape, world::isResponsive, server::isReady));
         }
         return server;
+    }
+
+    private static void warnOfExpiry(Instant expiry, NettyLoop loop) {
+        if (Instant.now().plus(CERTIFICATE_NOTICE).isAfter(expiry)) {
+            LOG.warn(
+                    "This server's certificate expires at {}, and nobody can connect after that. Renew it: see docs/security.md",
+                    expiry);
+        }
+        loop.schedule(Micros.of(Duration.ofDays(1)), () -> warnOfExpiry(expiry, loop));
     }
 
     private static ServerSettings settings(ServerConfig config) {

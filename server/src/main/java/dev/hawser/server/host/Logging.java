@@ -13,6 +13,8 @@ public final class Logging {
         System.setProperty(PREFIX + "log.dev.hawser", level);
         // MicroRaft warns of every election and missed heartbeat, which are routine.
         System.setProperty(PREFIX + "log.io.microraft", debugging ? "info" : "error");
+        // Netty warns on a machine that has only a loopback, though it does as well with a random id.
+        setDefault("log.io.netty.util.internal.MacAddressUtil", "error");
         setDefault("showDateTime", "true");
         setDefault("dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         setDefault("showShortLogName", "true");

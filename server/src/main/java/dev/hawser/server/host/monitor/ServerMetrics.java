@@ -15,6 +15,8 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -49,6 +51,13 @@ public final class ServerMetrics implements AutoCloseable {
         count("hawser.mesh.dropped", mesh.dropped());
         count("hawser.mesh.misrouted", mesh.misrouted());
         count("hawser.mesh.failed.connections", mesh.failedConnections());
+    }
+
+    public void showCertificate(Instant expiry) {
+        Gauge.builder(
+                        "hawser.certificate.left.seconds",
+                        () -> Duration.between(Instant.now(), expiry).toSeconds())
+                .register(registry);
     }
 
     /** Returns every meter in Prometheus's text format. It may block. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -37,6 +38,7 @@ public final class ServerTls implements AutoCloseable {
     private final ExecutorService handshakes =
             Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("hawser-tls", true));
 
+    private final Instant expiry;
     private final SslContext accepting;
     private final SslContext connecting;
 
@@ -45,7 +47,7 @@ public final class ServerTls implements AutoCloseable {
         var key = config.key().toFile();
         var authority = config.authority().toFile();
         try {
-            CertificateCheck.verify(config);
+            expiry = CertificateCheck.verify(config);
             accepting = SslContextBuilder.forServer(certificate, key)
                     .trustManager(authority)
                     .clientAuth(ClientAuth.OPTIONAL)
@@ -64,6 +66,11 @@ public final class ServerTls implements AutoCloseable {
                             + authority + ": " + wrong.getMessage() + ". See docs/security.md.",
                     wrong);
         }
+    }
+
+    /** Returns when this server's certificate, or one that vouches for it, expires. */
+    public Instant expiry() {
+        return expiry;
     }
 
     public SslHandler newAcceptingHandler(Channel channel) {
