@@ -4,8 +4,10 @@ package dev.hawser;
 public enum RefusalReason {
     /** No gateway, or no leader of one of its shares, could be reached. */
     UNAVAILABLE,
-    /** The cluster, or this connection, has more work than it can hold, or the deadline passed before it was sent. */
+    /** The cluster, or this connection, has more work than it can hold. */
     OVERLOADED,
+    /** Its deadline passed before it could be sent, though it did not have to queue. */
+    TOO_LATE,
     /** The token does not grant what it needs. */
     DENIED,
     /** It, or one of its objects, is over the size limit. */

@@ -90,6 +90,52 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void aProcessThatSleptThroughTheEndOfAnOutageRefusesNothingWhenItWakes() {
+        gateway.down.addAll(List.of("a:1", "b:1"));
+        gateway.breakLink();
+        loop.passMillis(8_000);
+        assertThat(client.state()).isEqualTo(ConnectionState.DISCONNECTED);
+
+        var call = rewriteSlot("!");
+        loop.freezeMillis(5_000);
+        // The one that is still down is the one that it tries first.
+        gateway.down.remove(gateway.dialled.get(gateway.dialled.size() - 1));
+        loop.passMillis(100);
+
+        commit(submitted(), 101);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aProcessThatWakesToTheSameOutageRefusesAgainWithinTwoSeconds() {
+        gateway.down.addAll(List.of("a:1", "b:1"));
+        gateway.breakLink();
+        loop.passMillis(8_000);
+        loop.freezeMillis(5_000);
+
+        var call = rewriteSlot("!");
+        loop.passMillis(1_999);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Refused.class);
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void aShareThatWasUnavailableBeforeAPauseIsTriedAfterIt() {
+        gateway.unavailable = List.of(YARD);
+        loop.passMillis(250);
+
+        var call = rewriteSlot("!");
+        loop.freezeMillis(5_000);
+        // This one was on its way when the process stopped.
+        gateway.answering = false;
+        gateway.send(new ToProcess.Pulse(gateway.lastProbe, 50, List.of(YARD)));
+
+        commit(submitted(), 101);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
     void aFrozenGatewayIsLeftAsSoonAsAnotherAnswers() {
         loop.passMillis(2_000);
         gateway.frozen.add(gateway.dialled.get(0));

@@ -19,11 +19,26 @@ import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OutcomesTest extends ClientStory {
+    @Test
+    void aDeadlineThatPassesInTheBodyIsNotBlamedOnOverload() {
+        var call = client.runAsync(TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(2)), tx -> {
+            loop.freezeMillis(3);
+            write(tx, "yard", "slot", "late");
+        });
+
+        assertThat(done(call))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.TOO_LATE));
+        assertNothingSubmitted();
+    }
+
     @Test
     void aCommitIsReportedOnceTheViewHoldsIt() {
         var call = rewriteSlot("!");

@@ -45,6 +45,7 @@ public final class Connection {
     private final Tokens tokens;
     private final Probes probes = new Probes();
     private final Hops hops = new Hops();
+    private final Waking waking = new Waking(DISCONNECTED_TICKS - 1);
     private final Lookout lookout;
     private final Alarm redial;
     private final Map<String, String> troubleByGivenAddress = new ConcurrentSkipListMap<>();
@@ -94,9 +95,14 @@ public final class Connection {
         return probes;
     }
 
-    /** Tells whether a gateway has answered lately enough for commits to be taken on. */
+    /** Tells whether a gateway has answered lately. */
     public boolean isAnswering() {
         return state == ConnectionState.CONNECTED || state == ConnectionState.DEGRADED;
+    }
+
+    /** Tells whether commits are taken on. Just after a pause, they wait for a session rather than be refused on old news. */
+    public boolean takesCommits() {
+        return isAnswering() || (state == ConnectionState.DISCONNECTED && !isUp() && waking.isRecent(loop.nowMicros()));
     }
 
     /** Tells whether there is a session to send on. */
@@ -108,9 +114,9 @@ public final class Connection {
         return session != null && session.isCongested();
     }
 
-    /** Tells whether the gateway has said that it cannot reach the share's group. */
+    /** Tells whether the gateway has said that it cannot reach the share's group. After a pause, it is asked again. */
     public boolean isUnavailable(int share) {
-        return !unavailable.isEmpty() && unavailable.contains(share);
+        return !unavailable.isEmpty() && unavailable.contains(share) && !waking.isRecent(loop.nowMicros());
     }
 
     public void send(ToGateway message) {
@@ -161,6 +167,10 @@ public final class Connection {
     private void tick() {
         silentTicks = Math.min(silentTicks + 1, DISCONNECTED_TICKS);
         tokens.refreshIfDue();
+        if (waking.tickAndWasPaused(loop.nowMicros())) {
+            // The back-off was earned by an outage that may be long over.
+            failedSessions = 0;
+        }
         if (session != null && session.tickAndIsDead()) {
             abandon(session, "it does not answer");
         } else if (session != null && session.isWelcomed()) {

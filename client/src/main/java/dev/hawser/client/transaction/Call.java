@@ -96,6 +96,8 @@ final class Call {
     /** Whether it has had its place in the window. Work that has been begun is finished ahead of new work. */
     boolean admitted;
 
+    boolean waitedForRoom;
+
     /** Whether it takes up room in the window. */
     boolean takesRoom;
 

@@ -68,6 +68,7 @@ final class Sender {
             door.backlog.onLeft(call.stageSinceMicros, nowMicros, door.callsInProgress());
         }
         if (next == Stage.UNSENT) {
+            call.waitedForRoom = true;
             unsent.add(call);
             door.backlog.onJoined();
         }

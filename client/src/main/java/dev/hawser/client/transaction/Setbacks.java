@@ -17,7 +17,7 @@ final class Setbacks {
 
     /** Returns the refusal for a call that cannot be sent as things stand, or null if it can. */
     static @Nullable Ending refusalOf(Call call, Connection connection) {
-        if (!connection.isAnswering()) {
+        if (!connection.takesCommits()) {
             return unreachable(call, connection);
         }
         if (call.submission == null) {
@@ -44,6 +44,9 @@ final class Setbacks {
             return unreachable(call, connection);
         } else if (call.stage == Stage.SENT || (call.stage == Stage.UNSENT && !connection.isUp())) {
             return call.refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
+        } else if (call.stage == Stage.RUNNING && call.runs <= 1 && !call.waitedForRoom) {
+            return call.refused(
+                    RefusalReason.TOO_LATE, "Its deadline passed before it could be sent. Allow it more time.");
         } else if (call.stage == Stage.UNSENT || (call.stage == Stage.RUNNING && call.runs <= 1)) {
             return call.refused(RefusalReason.OVERLOADED, "It waited too long to be sent. Slow down, and try again.");
         }
