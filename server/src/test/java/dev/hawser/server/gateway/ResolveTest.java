@@ -3,6 +3,7 @@ package dev.hawser.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -57,6 +58,15 @@ class ResolveTest {
         scene.runMillis(6_000);
         assertThat(process.take(Resolved.class)).isEmpty();
         assertThat(process.takeOne(ToProcess.Failed.class).problem().code()).isEqualTo(Problem.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void anIdIsResolvedByAGatewayThatHasYetToHearOfALeapInClusterTime() {
+        var afterLeap = new TxId(id.owner(), id.origin(), id.birth() + Micros.ofSeconds(2 * 3_600));
+        process.say(new ToGateway.Resolve(1, afterLeap));
+        scene.second.tell(new ToLane.Fenced(afterLeap, 2, Finding.COMMITTED, afterLeap.birth()));
+
+        assertThat(process.takeOne(Resolved.class).resolution()).isEqualTo(Resolution.COMMITTED);
     }
 
     private void resolve() {

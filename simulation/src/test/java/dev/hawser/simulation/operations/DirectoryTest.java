@@ -182,6 +182,18 @@ class DirectoryTest {
     }
 
     @Test
+    void anIdFromTheNextSecondDoesNotShutHonestIdsOutOfANewGroup() throws IOException {
+        var site = Site.ofThree();
+        site.fence(2, site.timeline.nowMicros() + Micros.ofMillis(900));
+
+        site.admin("grow", Order.forGroups(7));
+        long honestBirth = site.timeline.nowMicros();
+        site.settle();
+
+        assertThat(site.savedDirectory(3).layout().group(7).bornAfter()).isLessThan(honestBirth);
+    }
+
+    @Test
     void aClusterServesNothingUntilItsRestoreHasFinished() {
         var site = Site.ofThree();
         long backupTime = Micros.ofSeconds(1_000_000);

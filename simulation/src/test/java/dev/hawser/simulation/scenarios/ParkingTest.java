@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.InDoubtException;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.workload.Job;
 import java.util.List;
@@ -55,6 +56,20 @@ class ParkingTest {
         mend.run();
         story.await(opening);
         assertThat(lists).allMatch(list -> story.length(bystander, list) == 1);
+        story.recoverAndJudge(sender, bystander);
+    }
+
+    @Test
+    void aLeapOfClusterTimeDoesNotParkAFreshAttempt() {
+        Runnable mend = story.loseBallotsOf("share1");
+        story.startAppending(sender, lists);
+        story.passMillis(10);
+
+        story.cluster.jumpClock(story.gateway().process(), Micros.ofSeconds(3));
+        story.passMillis(80);
+
+        assertThat(story.length(bystander, lists.get(0))).isZero();
+        mend.run();
         story.recoverAndJudge(sender, bystander);
     }
 
