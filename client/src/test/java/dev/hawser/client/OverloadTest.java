@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,6 +31,7 @@ class OverloadTest extends ClientStory {
     private long time = 100;
     private int distanceMillis;
     private boolean stalled;
+    private boolean everyOtherLoses;
     private int started;
     private int bodiesRun;
     private int committed;
@@ -109,6 +112,23 @@ class OverloadTest extends ClientStory {
                 .allMatch(Outcome.Committed.class::isInstance);
     }
 
+    @Test
+    void callsThatAwaitTurnsHoldBackNewWorkButNeverAllOfIt() {
+        run(2, () -> start(5));
+        run(10, () -> start(20));
+
+        everyOtherLoses = true;
+        run(2, () -> start(20));
+        committed = 0;
+        run(3, () -> {
+            start(20);
+            assertThat(atCluster).hasSizeLessThan(40);
+        });
+
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isNotEmpty();
+        assertThat(committed).isGreaterThan(1_000);
+    }
+
     private static boolean isOverloaded(Outcome<?> outcome) {
         return outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED;
     }
@@ -143,7 +163,13 @@ class OverloadTest extends ClientStory {
             loop.passMillis(STEP_MILLIS);
             nowMillis += STEP_MILLIS;
             for (int served = 0; served < CAPACITY_PER_STEP && canServe(); served++) {
-                commit(atCluster.remove().attempt(), ++time);
+                Attempt attempt = atCluster.remove().attempt();
+                if (everyOtherLoses && served % 2 == 0) {
+                    gateway.send(new ToProcess.Denied(
+                            attempt.id(), attempt.number(), 1, Denial.of(Denial.Reason.ABANDONED)));
+                } else {
+                    commit(attempt, ++time);
+                }
             }
         }
     }

@@ -77,6 +77,9 @@ final class Call {
     long stageSinceMicros;
     private boolean reported;
 
+    /** How many runs had begun when the loop last asked for another. */
+    int runsBefore;
+
     /** How long its slowest run took, the wait for a thread included. */
     long runMicros;
 

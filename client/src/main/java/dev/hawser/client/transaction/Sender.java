@@ -30,6 +30,7 @@ final class Sender {
     private final Door door;
     private int sentCount;
     private int roomTaken;
+    private int awaitingTurns;
     private long retainedBytes;
 
     Sender(Connection connection, Views views, Door door) {
@@ -57,11 +58,11 @@ final class Sender {
         if (call.stage == Stage.COMMITTED) {
             // A large attempt is slow without any queue. It is allowed a microsecond for ten bytes.
             long transferMicros = call.submission().message.length / 10;
-            window.onBack(Math.min(call.sentMicros + transferMicros, nowMicros), nowMicros, roomTaken);
+            window.onBack(Math.min(call.sentMicros + transferMicros, nowMicros), nowMicros, roomTaken, awaitingTurns);
         }
         sentCount += (next == Stage.SENT ? 1 : 0) - (call.stage == Stage.SENT ? 1 : 0);
-        boolean startsFromQueue = call.stage == Stage.UNSENT && next == Stage.RUNNING;
-        setTakesRoom(call, next == Stage.SENT || next == Stage.COMMITTED || startsFromQueue);
+        awaitingTurns += (next == Stage.AWAITING_TURN ? 1 : 0) - (call.stage == Stage.AWAITING_TURN ? 1 : 0);
+        setTakesRoom(call, next == Stage.RUNNING || next == Stage.SENT || next == Stage.COMMITTED);
         call.admitted |= next != Stage.UNSENT;
         if (call.stage == Stage.UNSENT) {
             unsent.remove(call);
@@ -83,13 +84,13 @@ final class Sender {
     }
 
     boolean hasRoomFor(Call call) {
-        return canSend() && (call.admitted || (unsent.isEmpty() && roomTaken < window.size()));
+        return canSend() && (call.admitted || (unsent.isEmpty() && window.hasRoom(roomTaken, awaitingTurns)));
     }
 
     /** Returns the call that has waited longest, if it can be sent now. It leaves the queue with its stage. */
     @Nullable
     Call nextUnsentIfRoom() {
-        return !unsent.isEmpty() && roomTaken < window.size() && canSend()
+        return !unsent.isEmpty() && window.hasRoom(roomTaken, awaitingTurns) && canSend()
                 ? unsent.iterator().next()
                 : null;
     }

@@ -44,10 +44,12 @@ final class Setbacks {
             return unreachable(call, connection);
         } else if (call.stage == Stage.SENT || (call.stage == Stage.UNSENT && !connection.isUp())) {
             return call.refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
-        } else if (call.stage == Stage.RUNNING && call.runs <= 1 && !call.waitedForRoom) {
+        }
+        boolean inFirstRun = call.stage == Stage.RUNNING && call.runs <= 1 && call.contested == null;
+        if (inFirstRun && !call.waitedForRoom) {
             return call.refused(
                     RefusalReason.TOO_LATE, "Its deadline passed before it could be sent. Allow it more time.");
-        } else if (call.stage == Stage.UNSENT || (call.stage == Stage.RUNNING && call.runs <= 1)) {
+        } else if (call.stage == Stage.UNSENT || inFirstRun) {
             return call.refused(RefusalReason.OVERLOADED, "It waited too long to be sent. Slow down, and try again.");
         }
         return call.aborted(call.obstacle);

@@ -82,6 +82,7 @@ final class Stages {
     void runAgain(Call call) {
         enter(call, Stage.RUNNING);
         call.draft = null;
+        call.runsBefore = call.runs;
         call.caller.runAgain();
     }
 

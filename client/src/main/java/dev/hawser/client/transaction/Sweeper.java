@@ -59,7 +59,9 @@ final class Sweeper {
             case RUNNING -> {
                 if (now - call.stageSinceMicros > SLOW_RUN_MICROS) {
                     stages.lines.leave(call);
-                    stages.sender.setTakesRoom(call, false);
+                    // A slow body is its own affair, but one that has yet to get a thread shows that the process is
+                    // overloaded.
+                    stages.sender.setTakesRoom(call, call.runs == call.runsBefore);
                 }
             }
             case SENT -> {

@@ -30,6 +30,9 @@ final class Window {
     /** With less than this part of the rate that it remembers, a process is held back too hard. */
     private static final double STARVED = 0.7;
 
+    /** One bad second may be a pause of a collector, and accepting its delay would open the window in the midst of an overload. */
+    private static final int PERIODS_TO_GIVE_UP = 2;
+
     private int size = MAX_SIZE;
     private long idleMicros = Micros.ofSeconds(10);
 
@@ -46,11 +49,14 @@ final class Window {
 
     private long periodStartMicros;
     private int backInPeriod;
+    private boolean turnsTookRoom;
+    private int periodsHeldBackInVain;
     private double bestPerMicro;
     private double rememberedPerMicro;
 
-    int size() {
-        return size;
+    /** Tells whether a new call may begin, beside so many attempts in flight and so many calls that await turns. */
+    boolean hasRoom(int inFlight, int awaitingTurns) {
+        return inFlight + roomOf(awaitingTurns) < size;
     }
 
     /** Returns how long attempts have lately taken to come back. */
@@ -58,8 +64,8 @@ final class Window {
         return lastMeanMicros;
     }
 
-    /** Notes that an attempt has come back, while so many were in flight. */
-    void onBack(long sentMicros, long nowMicros, int inFlight) {
+    /** Notes that an attempt has come back, while so many were in flight and so many calls awaited turns. */
+    void onBack(long sentMicros, long nowMicros, int inFlight, int awaitingTurns) {
         countForRate(nowMicros);
         if (sentMicros < slowAtMicros) {
             return;
@@ -70,10 +76,15 @@ final class Window {
         long tookMicros = nowMicros - sentMicros;
         totalMicros += tookMicros;
         slowSamples += tookMicros > allowedMicros() ? 1 : 0;
-        mostInFlight = Math.max(mostInFlight, inFlight);
+        mostInFlight = Math.max(mostInFlight, inFlight + roomOf(awaitingTurns));
         if (nowMicros - roundStartMicros >= ROUND_MICROS) {
-            endRound(nowMicros);
+            endRound(nowMicros, awaitingTurns > size / 2);
         }
+    }
+
+    /** A quarter is always left for new work, most of which may have nothing to do with the contended keys. */
+    private int roomOf(int awaitingTurns) {
+        return Math.min(awaitingTurns, size - size / 4);
     }
 
     private void countForRate(long nowMicros) {
@@ -84,7 +95,10 @@ final class Window {
         }
         double perMicro = (double) backInPeriod / periodMicros;
         boolean starved = size == MIN_SIZE || perMicro < STARVED * rememberedPerMicro;
-        if (starved && lastRoundWasSlow && size <= leastSize()) {
+        boolean inVain = starved && lastRoundWasSlow && size <= leastSize() && !turnsTookRoom;
+        periodsHeldBackInVain = inVain ? periodsHeldBackInVain + 1 : 0;
+        turnsTookRoom = false;
+        if (periodsHeldBackInVain >= PERIODS_TO_GIVE_UP) {
             // Holding back has cost throughput and not cured the delay, so the way itself has become longer.
             long toAllowMicros = Math.min(lastMeanMicros + lastMeanMicros / 4, 3 * allowedMicros());
             idleMicros = Math.max(idleMicros, (toAllowMicros - TARGET_MICROS) / 2);
@@ -96,17 +110,18 @@ final class Window {
         backInPeriod = 0;
     }
 
-    private void endRound(long nowMicros) {
+    private void endRound(long nowMicros, boolean mostAwaitTurns) {
         long meanMicros = totalMicros / samples;
         boolean slow = slowSamples > samples / 2;
-        if (!slow) {
+        if (!slow && !mostAwaitTurns) {
             size = Math.min(MAX_SIZE, size + 1 + size / 4);
-        } else if (lastRoundWasSlow) {
+        } else if (mostAwaitTurns || lastRoundWasSlow) {
             shrink(meanMicros);
         }
         idleMicros = Math.min(idleMicros, meanMicros);
         slowAtMicros = slow ? nowMicros : slowAtMicros;
         lastRoundWasSlow = slow;
+        turnsTookRoom |= mostAwaitTurns;
         lastMeanMicros = meanMicros;
         samples = 0;
         slowSamples = 0;
