@@ -32,7 +32,7 @@ class TortureCommandTest {
 
         assertThat(exitCode).as(output.toString()).isZero();
         assertThat(output.toString()).contains("begin: ", "No violation.");
-        assertThat(elle).content().contains(":append");
+        ElleHistory.assertWellFormed(elle);
         assertThat(torture("check", history.toString())).isZero();
 
         Files.delete(history.resolve("client1.history"));
