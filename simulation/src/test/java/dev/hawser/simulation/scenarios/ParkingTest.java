@@ -66,6 +66,8 @@ class ParkingTest {
         story.passMillis(10);
 
         story.cluster.jumpClock(story.gateway().process(), Micros.ofSeconds(3));
+        // This carries the gateway's time to the leader.
+        story.startAppending(bystander, story.newLists(List.of("share0")));
         story.passMillis(80);
 
         assertThat(story.length(bystander, lists.get(0))).isZero();
