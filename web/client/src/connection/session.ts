@@ -34,6 +34,7 @@ export class Session {
   }
 
   send(message: Uint8Array): void {
+    if (message.length >= FULL_PACKET_BYTES) this.#flush();
     if (this.#outbox.size === 0) queueMicrotask(() => this.#flush());
     this.#outbox.raw(message);
     if (this.#outbox.size >= FULL_PACKET_BYTES) this.#flush();

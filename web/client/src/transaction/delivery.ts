@@ -7,8 +7,8 @@ import { encode } from '../wire/to-gateway.js';
 import type { Incoming } from '../wire/to-process.js';
 
 const MAX_ATTEMPT_BYTES = 32 << 20;
-/** A gateway takes two million list items in a packet, which may hold other messages too. */
-const MAX_ATTEMPT_ITEMS = 1_500_000;
+/** A gateway takes 250,000 list items in a packet, and an attempt that is this large travels alone. */
+const MAX_ATTEMPT_ITEMS = 250_000;
 
 export type Answer = Incoming<'committed' | 'denied' | 'refused'>;
 

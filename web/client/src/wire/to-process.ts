@@ -25,6 +25,7 @@ const DENIALS = [
   'fenced',
   'idUnusable',
   'impossibleTime',
+  'tooMuchWork',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
 const RESOLUTIONS = ['committed', 'aborted', 'expired'] as const;

@@ -204,6 +204,10 @@ final class Call {
                                 .formatted(
                                         contested == null ? "an object" : CollectionKey.describe(contested.key),
                                         Fields.MAX_OBJECT_BYTES));
+            case TOO_MUCH_WORK ->
+                refused(
+                        RefusalReason.TOO_LARGE,
+                        "Its moves in lists, or its updates, rewrite too much at once. Split it into several transactions.");
             case ID_UNUSABLE ->
                 refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
             default ->

@@ -18,8 +18,11 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
     /** The largest encoded attempt. */
     public static final int MAX_BYTES = 32 << 20;
 
-    /** The most parts, reads, guards and writes together. A gateway decodes no more list items from one packet. */
-    public static final int MAX_ITEMS = 2_000_000;
+    /**
+     * The most parts, reads, guards and writes together. A gateway decodes no more list items from one packet. A group
+     * does nothing else while it applies them, and this many take it well under the time that starts an election.
+     */
+    public static final int MAX_ITEMS = 250_000;
 
     public int itemCount() {
         int count = parts.size();

@@ -30,7 +30,9 @@ public record Denial(Reason reason, int share, Key key) {
         /** Another attempt has committed under its id, or the id is older than a group that it touches. */
         ID_UNUSABLE(false),
         /** Its snapshot or its birth lies in the future. */
-        IMPOSSIBLE_TIME(false);
+        IMPOSSIBLE_TIME(false),
+        /** Its places in lists, or its patches, would rewrite more than one commit may. */
+        TOO_MUCH_WORK(false);
 
         private final boolean worthRetrying;
 

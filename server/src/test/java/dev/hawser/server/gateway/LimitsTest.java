@@ -16,6 +16,7 @@ import dev.hawser.server.peers.ToGroup.Validate;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -82,17 +83,27 @@ class LimitsTest {
 
     @Test
     void aSessionIsNotReadForAWhileAfterAHugePacket() {
-        List<Span> reads = IntStream.range(0, 300_000)
+        List<Span> reads = IntStream.range(0, 200_000)
                 .<Span>mapToObj(key -> Key.of(Integer.toString(1_000_000 + key)))
                 .toList();
         var part = new Part(scene.yard.id(), reads, List.of(), List.of());
         process.say(new ToGateway.Submit(new Attempt(scene.newId(0), 1, 0, Scene.START, 0, List.of(part))));
 
-        scene.runMillis(250);
+        scene.runMillis(150);
+
         assertThat(process.reading).isFalse();
         scene.runMillis(150);
         assertThat(process.reading).isTrue();
         assertThat(process.closed).isFalse();
+    }
+
+    @Test
+    void aPacketOfMoreItemsThanAnAttemptMayHaveCostsTheSession() {
+        List<Span> reads = Collections.nCopies(250_000, Key.of("slot"));
+        var part = new Part(scene.yard.id(), reads, List.of(), List.of());
+        process.say(new ToGateway.Submit(new Attempt(scene.newId(0), 1, 0, Scene.START, 0, List.of(part))));
+
+        assertThat(process.goodbye()).isEqualTo(Code.MALFORMED);
     }
 
     @Test

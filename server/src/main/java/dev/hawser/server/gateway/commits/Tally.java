@@ -55,7 +55,7 @@ final class Tally {
     private static int weight(Denial denial) {
         return switch (denial.reason()) {
             case ABANDONED -> 0;
-            case GUARD_FAILED, OBJECT_TOO_LARGE -> 1;
+            case GUARD_FAILED, OBJECT_TOO_LARGE, TOO_MUCH_WORK -> 1;
             default -> 2;
         };
     }

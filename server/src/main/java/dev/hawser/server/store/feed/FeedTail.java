@@ -1,6 +1,5 @@
 package dev.hawser.server.store.feed;
 
-import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.store.state.FeedStep;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 public final class FeedTail {
     private static final int STEP_OVERHEAD_BYTES = 128;
     private static final long HOLD_BYTES = 12;
-
-    /** Room for the largest attempt and the rest of its batch, and still less than a link to a process can carry. */
-    private static final int MAX_STEP_BYTES = Attempt.MAX_BYTES + (6 << 20);
 
     /** A step, and how many bytes the feed had carried before it. */
     record Kept(FeedStep step, long offset) {}
@@ -31,7 +27,7 @@ public final class FeedTail {
      * size. Hubs then find a gap in the feed, and copy their shares afresh.
      */
     public void add(FeedStep step) {
-        if (step.entries().length > MAX_STEP_BYTES) {
+        if (step.entries().length > FeedStep.MAX_BYTES) {
             clear();
             return;
         }

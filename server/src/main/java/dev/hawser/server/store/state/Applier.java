@@ -34,6 +34,7 @@ public final class Applier {
 
     private final GroupState state;
     private final Validator validator;
+    private final Rehearsal rehearsal;
     private final long earliestProposal;
     private final ClosedTimes closedBefore;
     private final ByteWriter feed = new ByteWriter(1024);
@@ -41,6 +42,7 @@ public final class Applier {
     private Applier(GroupState state, Batch batch) {
         this.state = state;
         validator = new Validator(state);
+        rehearsal = new Rehearsal(state);
         earliestProposal = batch.earliestProposal();
         closedBefore = state.closed();
     }
@@ -109,6 +111,9 @@ public final class Applier {
     private @Nullable Vote validate(Command.Validate command) {
         Attempt attempt = command.attempt();
         Obstacle obstacle = validator.validate(attempt);
+        if (obstacle == null) {
+            obstacle = rehearsal.tryOut(attempt, feed.size());
+        }
         if (obstacle != null) {
             return obstacle.passing() && command.mayWait() ? null : deny(AttemptId.of(attempt), obstacle.denial());
         }
@@ -207,7 +212,10 @@ public final class Applier {
                 var entry =
                         new EntryWriter(state.shares.computeIfAbsent(part.share(), unused -> new ShareObjects()), time);
                 changes.accept(part, entry);
-                entry.publish(part.share(), attempt.id(), feed);
+                // A step that is past the limit will be dropped, so the rest of it need not be built.
+                if (feed.size() <= FeedStep.MAX_BYTES) {
+                    entry.publish(part.share(), attempt.id(), feed);
+                }
             }
         }
     }

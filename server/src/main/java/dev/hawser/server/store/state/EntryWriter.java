@@ -38,7 +38,8 @@ final class EntryWriter implements Workspace {
 
     @Override
     public void apply(Change change) {
-        if (share.apply(change, time)) {
+        // An entry past the limit makes a step that will be dropped.
+        if (share.apply(change, time) && changes.size() <= FeedStep.MAX_BYTES) {
             change.write(changes);
         }
     }
