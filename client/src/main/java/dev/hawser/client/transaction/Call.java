@@ -83,6 +83,11 @@ final class Call {
     /** How long its slowest run took, the wait for a thread included. */
     long runMicros;
 
+    /** How much of its last run was spent outside the body, waiting for the executor and then for the loop. */
+    long threadWaitMicros;
+
+    private long bodyMicrosBefore;
+
     /** The view's time when the loop first saw the call. It can only commit later than that. */
     long earliestTime;
 
@@ -135,6 +140,13 @@ final class Call {
         this.deadlineMicros = deadlineMicros;
         this.caller = caller;
         stageSinceMicros = startMicros;
+    }
+
+    void onRunEnded(long nowMicros) {
+        long tookMicros = nowMicros - stageSinceMicros;
+        runMicros = Math.max(runMicros, tookMicros);
+        threadWaitMicros = Math.max(0, tookMicros - (bodyMicros - bodyMicrosBefore));
+        bodyMicrosBefore = bodyMicros;
     }
 
     Submission submission() {

@@ -41,7 +41,7 @@ public final class Calls {
             return;
         }
         long now = loop.nowMicros();
-        call.runMicros = Math.max(call.runMicros, now - call.stageSinceMicros);
+        call.onRunEnded(now);
         if (stages.add(call)) {
             call.earliestTime = views.latest().time();
             sweeper.onNewCall(call, now);

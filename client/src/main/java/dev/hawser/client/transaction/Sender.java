@@ -58,7 +58,8 @@ final class Sender {
         if (call.stage == Stage.COMMITTED) {
             // A large attempt is slow without any queue. It is allowed a microsecond for ten bytes.
             long transferMicros = call.submission().message.length / 10;
-            window.onBack(Math.min(call.sentMicros + transferMicros, nowMicros), nowMicros, roomTaken, awaitingTurns);
+            long sentMicros = Math.min(call.sentMicros + transferMicros, nowMicros);
+            window.onBack(sentMicros - call.threadWaitMicros, nowMicros, roomTaken, awaitingTurns);
         }
         sentCount += (next == Stage.SENT ? 1 : 0) - (call.stage == Stage.SENT ? 1 : 0);
         awaitingTurns += (next == Stage.AWAITING_TURN ? 1 : 0) - (call.stage == Stage.AWAITING_TURN ? 1 : 0);
