@@ -76,6 +76,7 @@ export class Engine implements ConnectionListener {
         return this.calls.onMessage(message);
       case 'pulse':
       case 'gateways':
+      case 'hotKey':
         return;
       default:
         return this.requests.onReply(message);

@@ -57,7 +57,8 @@ export type ToProcess =
   | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number }
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; json: string }
-  | { kind: 'gateways'; gateways: string[] };
+  | { kind: 'gateways'; gateways: string[] }
+  | { kind: 'hotKey'; share: number; key: Key; gateway: string };
 
 /** The messages of some kinds. */
 export type Incoming<Kind extends ToProcess['kind']> = Extract<ToProcess, { kind: Kind }>;
@@ -120,6 +121,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'adminReply', request: input.varint(), json: input.string() };
     case 15:
       return { kind: 'gateways', gateways: input.list(readString) };
+    case 16:
+      return { kind: 'hotKey', share: input.varint(), key: input.key(), gateway: readString(input) };
     default:
       throw new MalformedError(`${kind} is no kind of message`);
   }

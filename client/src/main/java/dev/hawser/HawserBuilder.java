@@ -24,6 +24,7 @@ public final class HawserBuilder {
     private @Nullable OutcomeListener outcomeListener;
     private Executor executor = ForkJoinPool.commonPool();
     private boolean learnsGateways = true;
+    private boolean takesShortcuts = true;
     private boolean operator;
 
     HawserBuilder(String addresses) {
@@ -59,6 +60,15 @@ public final class HawserBuilder {
      */
     public HawserBuilder onlyGivenAddresses() {
         this.learnsGateways = false;
+        return this;
+    }
+
+    /**
+     * Keeps to one connection. By default, a process that contends for a hot object opens a second, to the server that
+     * leads the object's share, which shortens the wait for everybody who queues for it.
+     */
+    public HawserBuilder withoutShortcuts() {
+        this.takesShortcuts = false;
         return this;
     }
 
@@ -120,6 +130,7 @@ public final class HawserBuilder {
                         trustedCertificates,
                         executor,
                         learnsGateways,
+                        takesShortcuts,
                         operator),
                 outcomeListener);
     }

@@ -91,6 +91,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--driver-jvm", paramLabel = "OPTION", description = "An option for those JVMs. Repeatable.")
     private List<String> jvmOptions = new ArrayList<>();
 
+    @Option(names = "--no-shortcuts", description = "Take all turns through each process's own gateway.")
+    private boolean noShortcuts;
+
     @Mixin
     private final ReportOptions report = new ReportOptions();
 
@@ -113,7 +116,8 @@ public final class BenchCommand implements Callable<Integer> {
             var heaps = new WarmHeaps(plan.workload(), local.processes());
             var settings = new PartSettings(remote.index(), seed, jvms, heaps.forDrivers(jvmOptions));
             try (LocalCluster cluster = local.start(heaps)) {
-                var part = new Part(plan, settings, Access.to(cluster), cluster.servers(), log);
+                var part = new Part(
+                        plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log);
                 return report.publish(List.of(part.run()), out);
             }
         }
@@ -124,7 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
             }
         }
         var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
-        PartResult result = new Part(plan, settings, remote.access(), List.of(), log).run();
+        PartResult result = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log).run();
         return plan.parts() == 1 && remote.result == null ? report.publish(List.of(result), out) : save(result, log);
     }
 

@@ -36,7 +36,7 @@ final class RemoteOptions {
     private @Nullable String tokenFile;
 
     Access access() {
-        return new Access(Objects.requireNonNull(addresses), tls, trustFile, tokenFile);
+        return new Access(Objects.requireNonNull(addresses), tls, trustFile, tokenFile, true);
     }
 
     boolean hasValidPart() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param trustedCertificates a PEM file, or null to trust what the JVM trusts
  * @param executor runs the bodies of asynchronous transactions, and completes futures
  * @param learnsGateways whether the gateways that the cluster names may be tried when the given ones fail
+ * @param takesShortcuts whether turns on hot keys are asked for at once, and through their leaders' servers
  * @param operator whether sessions are an operator's
  */
 public record ClientSettings(
@@ -26,6 +27,7 @@ public record ClientSettings(
         @Nullable Path trustedCertificates,
         Executor executor,
         boolean learnsGateways,
+        boolean takesShortcuts,
         boolean operator) {
 
     /** Far enough off to mean never, and near enough that sums of it cannot overflow. */

@@ -5,16 +5,19 @@ import dev.hawser.RefusalReason;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
+import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.threads.Completions;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.transaction.Bodies;
 import dev.hawser.client.transaction.Calls;
 import dev.hawser.client.transaction.TransactionIds;
+import dev.hawser.client.view.Intake;
 import dev.hawser.client.view.Openings;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
 import dev.hawser.client.view.Views;
 import dev.hawser.client.watch.Watchers;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -26,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Puts the parts of a client together on one loop, and passes on to each what concerns it. */
-final class Engine implements Connection.Listener, Views.Listener {
+final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
     final Connection connection;
@@ -41,6 +44,8 @@ final class Engine implements Connection.Listener, Views.Listener {
     final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
     private final Loop loop;
+    private final Intake intake;
+    private final Shortcuts shortcuts;
     private final Requests requests;
     private final Openings openings;
     private final Calls calls;
@@ -48,15 +53,28 @@ final class Engine implements Connection.Listener, Views.Listener {
     Engine(ClientSettings settings, Loop loop, Dialer dialer) {
         this.loop = loop;
         connection = new Connection(settings, loop, dialer, this);
-        inbox = new Inbox(loop, connection::flush);
+        inbox = new Inbox(loop, this::flush);
         completions = new Completions(loop, settings.executor());
         views = new Views(loop, connection, inbox, this);
+        intake = new Intake(views, connection);
+        shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
-        openings = new Openings(loop, requests, views);
-        calls = new Calls(loop, connection, views, ids);
+        openings = new Openings(loop, requests, views, this::beforeOpen);
+        calls = new Calls(loop, connection, shortcuts, views, ids);
         bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings);
+    }
+
+    private void flush() {
+        shortcuts.flush();
+        connection.flush();
+    }
+
+    /** A share must not join below the view, so the view stands still but for the main session, which is told of it. */
+    private void beforeOpen() {
+        shortcuts.closeAll();
+        intake.tellMainSession();
     }
 
     void close(Problem why) {
@@ -64,6 +82,7 @@ final class Engine implements Connection.Listener, Views.Listener {
             return;
         }
         connection.close(why);
+        shortcuts.closeAll();
         inbox.close();
         calls.close();
         questions.close();
@@ -91,9 +110,10 @@ final class Engine implements Connection.Listener, Views.Listener {
     @Override
     public void onMessage(ToProcess message) {
         if (message instanceof ToProcess.FramePart part) {
-            views.onSection(part.section());
+            intake.onMainSection(part.section());
         } else if (message instanceof ToProcess.FrameEnd end) {
-            views.onFrameEnd(end);
+            intake.onMainFrameEnd(end);
+            shortcuts.afterMainFrame();
         } else if (message instanceof ToProcess.Committed committed) {
             calls.onCommitted(committed);
         } else if (message instanceof ToProcess.TurnGranted granted) {
@@ -102,9 +122,12 @@ final class Engine implements Connection.Listener, Views.Listener {
             calls.onDenied(denied);
         } else if (message instanceof ToProcess.Refused refused) {
             calls.onRefused(refused);
+        } else if (message instanceof ToProcess.HotKey hint) {
+            shortcuts.onHint(hint);
         } else if (message instanceof ToProcess.Pulse pulse) {
             ids.onLoggedTime(pulse.time());
         } else if (message instanceof ToProcess.Opened opened) {
+            intake.onOpened();
             requests.onReply(opened.request(), opened);
         } else if (message instanceof ToProcess.ShareNames names) {
             requests.onReply(names.request(), names);
@@ -124,7 +147,23 @@ final class Engine implements Connection.Listener, Views.Listener {
 
     @Override
     public void onSessionLost() {
-        views.onSessionLost();
+        shortcuts.closeAll();
+        intake.onSessionLost();
+    }
+
+    @Override
+    public boolean isOpening() {
+        return openings.isAsking();
+    }
+
+    @Override
+    public void onRefusedByShortcut(ToProcess.Refused refused) {
+        calls.onRefusedByShortcut(refused);
+    }
+
+    @Override
+    public void onErrandLost(TxId id) {
+        calls.onErrandLost(id);
     }
 
     @Override
@@ -162,6 +201,7 @@ final class Engine implements Connection.Listener, Views.Listener {
 
     @Override
     public void onShareClosed() {
+        shortcuts.closeAll();
         openings.advance();
         calls.onView(views.latest(), true);
     }

@@ -58,7 +58,7 @@ abstract class ClientStory {
     final HawserClient start(List<String> addresses, boolean learnsGateways) {
         Duration patience = Duration.ofSeconds(10);
         var settings = new ClientSettings(
-                addresses, patience, patience, () -> token, false, null, loop, learnsGateways, false);
+                addresses, patience, patience, () -> token, false, null, loop, learnsGateways, true, false);
         HawserClient started = HawserClient.start(settings, loop, gateway);
         gateway.take(ToGateway.Hello.class);
         return started;

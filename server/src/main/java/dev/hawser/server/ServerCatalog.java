@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
@@ -18,6 +19,8 @@ import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.placement.Control;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The directory as this server's gateway and stores see it: the copy where that will do, and else group 0. */
@@ -30,6 +33,7 @@ final class ServerCatalog implements Catalog {
     private final ShareFinder finder;
     private volatile List<Integer> servers;
     private volatile List<String> gateways = List.of();
+    private volatile Map<Integer, String> gatewaysByServer = Map.of();
 
     ServerCatalog(Control control, ClusterClock clock, Admin admin) {
         this.control = control;
@@ -42,10 +46,12 @@ final class ServerCatalog implements Catalog {
     /** Takes each new version of the directory. */
     void learn(Layout layout) {
         servers = layout.members().stream().map(ServerEntry::id).toList();
-        gateways = layout.members().stream()
+        List<Member> serving = layout.members().stream()
                 .filter(server -> server.member().gateway() && server.standing() == ServerEntry.Standing.ACTIVE)
-                .map(server -> server.member().address())
+                .map(ServerEntry::member)
                 .toList();
+        gateways = serving.stream().map(Member::address).toList();
+        gatewaysByServer = serving.stream().collect(Collectors.toMap(Member::id, Member::address));
     }
 
     @Override
@@ -56,6 +62,11 @@ final class ServerCatalog implements Catalog {
     @Override
     public List<String> gateways() {
         return gateways;
+    }
+
+    @Override
+    public String gatewayOn(int server) {
+        return gatewaysByServer.getOrDefault(server, "");
     }
 
     @Override

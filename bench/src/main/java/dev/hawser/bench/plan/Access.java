@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param trustFile the PEM file of the authority to trust, which implies TLS
  * @param tokenFile holds an access token, and is read again whenever one is needed
+ * @param shortcuts whether processes take shortcuts to the leaders of hot objects
  */
 public record Access(
         String addresses,
         boolean tls,
         @Nullable String trustFile,
-        @Nullable String tokenFile) {
+        @Nullable String tokenFile,
+        boolean shortcuts) {
     /** Thousands of processes may be connecting at once, on machines that are busy starting them. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
 
@@ -32,16 +34,24 @@ public record Access(
                         cluster.addresses(),
                         true,
                         security.authority().toString(),
-                        security.adminTokenFile().toString()))
-                .orElseGet(() -> new Access(cluster.addresses(), false, null, null));
+                        security.adminTokenFile().toString(),
+                        true))
+                .orElseGet(() -> new Access(cluster.addresses(), false, null, null, true));
     }
 
     public Access through(String otherAddresses) {
-        return new Access(otherAddresses, tls, trustFile, tokenFile);
+        return new Access(otherAddresses, tls, trustFile, tokenFile, shortcuts);
+    }
+
+    public Access withShortcuts(boolean taken) {
+        return new Access(addresses, tls, trustFile, tokenFile, taken);
     }
 
     public HawserBuilder builder() {
         HawserBuilder builder = Hawser.builder(addresses).connectTimeout(CONNECT_TIMEOUT);
+        if (!shortcuts) {
+            builder.withoutShortcuts();
+        }
         if (tls) {
             builder.tls();
         }

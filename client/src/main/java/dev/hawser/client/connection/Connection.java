@@ -119,6 +119,29 @@ public final class Connection {
         return !unavailable.isEmpty() && unavailable.contains(share) && !waking.isRecent(loop.nowMicros());
     }
 
+    /** Returns the cluster's id, or 0 before the first welcome. */
+    public long cluster() {
+        return cluster;
+    }
+
+    public String token() {
+        return tokens.current();
+    }
+
+    /** Tells whether a second session may be had with a gateway that the cluster has named. */
+    public boolean mayAlsoDial(String address) {
+        return session != null
+                && session.isWelcomed()
+                && !session.address.equals(address)
+                && (settings.learnsGateways() || addresses().isGiven(address));
+    }
+
+    public void reconnect(String reason) {
+        if (session != null) {
+            abandon(session, reason);
+        }
+    }
+
     public void send(ToGateway message) {
         send(message.encode());
     }
@@ -160,7 +183,7 @@ public final class Connection {
                 loop,
                 dialer,
                 addresses().next(),
-                settings.operator() ? hello.asOperator() : hello,
+                settings.operator() ? hello.as(ToGateway.Hello.Role.OPERATOR) : hello,
                 patienceTicks);
     }
 

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Puts all that is sent in one turn of the loop into one message of the link. */
-final class Outbox {
+public final class Outbox {
     private static final int FULL_BYTES = 64 << 10;
 
     private final Loop loop;
@@ -16,12 +16,12 @@ final class Outbox {
     private int waitingBytes;
     private boolean flushPosted;
 
-    Outbox(Loop loop, Link link) {
+    public Outbox(Loop loop, Link link) {
         this.loop = loop;
         this.link = link;
     }
 
-    void add(byte[] message) {
+    public void add(byte[] message) {
         if (waitingBytes + message.length > FULL_BYTES) {
             flush();
         }
@@ -38,7 +38,7 @@ final class Outbox {
         }
     }
 
-    void flush() {
+    public void flush() {
         if (waiting.size() == 1) {
             link.send(waiting.get(0));
         } else if (!waiting.isEmpty()) {

@@ -1,10 +1,12 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.View;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ToProcess;
 
@@ -18,7 +20,9 @@ public final class Calls {
     final Door door = new Door();
 
     private final Loop loop;
+
     private final Connection connection;
+    private final Shortcuts shortcuts;
     private final Views views;
     private final TransactionIds ids;
     private final Doom doom = new Doom();
@@ -26,12 +30,14 @@ public final class Calls {
     private final Dispatcher dispatcher;
     private final Sweeper sweeper;
 
-    public Calls(Loop loop, Connection connection, Views views, TransactionIds ids) {
+    public Calls(Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids) {
         this.loop = loop;
+
         this.connection = connection;
+        this.shortcuts = shortcuts;
         this.views = views;
         this.ids = ids;
-        stages = new Stages(loop, connection, views, ids, door);
+        stages = new Stages(loop, connection, shortcuts, views, ids, door);
         dispatcher = new Dispatcher(loop, connection, views, stages, doom);
         sweeper = new Sweeper(loop, views, stages, dispatcher);
     }
@@ -114,6 +120,22 @@ public final class Calls {
         }
     }
 
+    public void onRefusedByShortcut(ToProcess.Refused refused) {
+        Call call = stages.answered(refused.id(), refused.attempt());
+        if (call != null) {
+            call.copiesSent--;
+            shortcuts.endErrand(call.id);
+            stages.sender.transmit(call, loop.nowMicros());
+        }
+    }
+
+    public void onErrandLost(TxId id) {
+        Call call = stages.find(id);
+        if (call != null) {
+            resume(call);
+        }
+    }
+
     public void onTurnGranted(ToProcess.TurnGranted granted) {
         Call call = stages.find(granted.id());
         if (call != null
@@ -121,6 +143,7 @@ public final class Calls {
                 && call.turn != null
                 && call.turn.onGranted(granted.request())) {
             call.rank = granted.rank();
+            stages.turnRequests.onGranted(call);
             if (views.isHeldBack()) {
                 stages.enter(call, Stage.HELD_BACK);
             } else {
@@ -143,14 +166,17 @@ public final class Calls {
     }
 
     public void onWelcome() {
-        for (Call call : stages.all()) {
-            if (call.stage == Stage.SENT) {
-                stages.sender.transmit(call, loop.nowMicros());
-            } else if (call.turn != null && call.turn.end() && call.stage == Stage.AWAITING_TURN) {
-                connection.send(call.turn.ask(call, connection.probes().roundTripMicros()));
-            }
-        }
+        stages.all().forEach(this::resume);
         dispatcher.sendUnsent();
+    }
+
+    /** Repeats in the main session what the call had under way in one that has ended. */
+    private void resume(Call call) {
+        if (call.stage == Stage.SENT) {
+            stages.sender.transmit(call, loop.nowMicros());
+        } else if (call.turn != null && call.turn.end() && call.stage == Stage.AWAITING_TURN) {
+            stages.turnRequests.ask(call, call.turn, null);
+        }
     }
 
     public void onDrained() {

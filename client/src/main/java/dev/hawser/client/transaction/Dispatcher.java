@@ -80,7 +80,7 @@ final class Dispatcher {
         Turn turn = call.turn != null ? call.turn : new Turn();
         call.turn = turn;
         turn.onLoss(call.submission(), spot);
-        connection.send(turn.ask(call, connection.probes().roundTripMicros()));
+        stages.turnRequests.ask(call, turn, spot);
         lines.holdOnly(call, spot);
     }
 
@@ -115,7 +115,10 @@ final class Dispatcher {
         }
         Spot busy = lines.obstacleOf(call);
         Spot lostOn = busy != null ? busy : doom.overwrittenRead(call, views.latest(), stages.count());
-        if (lostOn != null && busy == null && mayHaveLostToOwnCommit(call, lostOn)) {
+        Spot hot = lostOn == null ? stages.turnRequests.hotKeyOf(call) : null;
+        if (hot != null) {
+            onLoss(call, hot);
+        } else if (lostOn != null && busy == null && mayHaveLostToOwnCommit(call, lostOn)) {
             call.contested = lostOn;
             stages.runAgain(call);
         } else if (lostOn != null) {

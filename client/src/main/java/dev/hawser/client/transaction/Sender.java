@@ -1,6 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.runtime.Micros;
@@ -24,6 +25,7 @@ final class Sender {
     private static final long AFTER_REFUSAL_MICROS = Micros.ofMillis(250);
 
     private final Connection connection;
+    private final Shortcuts shortcuts;
     private final Views views;
     private final Set<Call> unsent = new LinkedHashSet<>();
     private final Window window = new Window();
@@ -33,8 +35,9 @@ final class Sender {
     private int awaitingTurns;
     private long retainedBytes;
 
-    Sender(Connection connection, Views views, Door door) {
+    Sender(Connection connection, Shortcuts shortcuts, Views views, Door door) {
         this.door = door;
+        this.shortcuts = shortcuts;
         this.views = views;
         this.connection = connection;
     }
@@ -60,6 +63,9 @@ final class Sender {
             long transferMicros = call.submission().message.length / 10;
             long sentMicros = Math.min(call.sentMicros + transferMicros, nowMicros);
             window.onBack(sentMicros - call.threadWaitMicros, nowMicros, roomTaken, awaitingTurns);
+        }
+        if (call.stage == Stage.SENT) {
+            shortcuts.endErrand(call.id);
         }
         sentCount += (next == Stage.SENT ? 1 : 0) - (call.stage == Stage.SENT ? 1 : 0);
         awaitingTurns += (next == Stage.AWAITING_TURN ? 1 : 0) - (call.stage == Stage.AWAITING_TURN ? 1 : 0);
@@ -112,7 +118,11 @@ final class Sender {
         byte[] message = call.submission().message;
         call.sentMicros = call.copiesSent++ == 0 ? nowMicros : call.sentMicros;
         call.resendAtMicros = nowMicros + SILENCE_MICROS + message.length;
-        connection.send(message);
+        if (call.copiesSent > 1) {
+            // The first copy may have gone by a shortcut, and got no answer there.
+            shortcuts.endErrand(call.id);
+        }
+        shortcuts.send(call.id, message);
     }
 
     void resendSoon(Call call, long nowMicros) {

@@ -3,11 +3,11 @@ package dev.hawser.client.transaction;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.wire.ToGateway;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls in progress. Each change of a call's {@link Stage} is made here, so that every queue hears of it. */
 final class Stages {
     final Sender sender;
+    final TurnRequests turnRequests;
     final Lines lines = new Lines(this::onAtFrontOfLine);
     final Crowds crowds;
     final ViewWaits viewWaits = new ViewWaits();
@@ -27,11 +28,12 @@ final class Stages {
     /** In order of arrival, and so of {@link Call#earliestTime}. */
     private final Map<TxId, Call> byId = new LinkedHashMap<>();
 
-    Stages(Loop loop, Connection connection, Views views, TransactionIds ids, Door door) {
+    Stages(Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids, Door door) {
         this.loop = loop;
         this.connection = connection;
         this.ids = ids;
-        sender = new Sender(connection, views, door);
+        sender = new Sender(connection, shortcuts, views, door);
+        turnRequests = new TurnRequests(connection, shortcuts);
         crowds = new Crowds(door);
     }
 
@@ -117,9 +119,7 @@ final class Stages {
     /** Lets go of the lines and the turn that the call holds. */
     void release(Call call) {
         lines.leave(call);
-        if (call.turn != null && call.turn.end()) {
-            connection.send(new ToGateway.EndTurn(call.id));
-        }
+        turnRequests.end(call);
     }
 
     /** Its old rank would put it ahead of other processes, which have waited at the leader while this one had its turn. */

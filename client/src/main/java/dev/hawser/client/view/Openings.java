@@ -37,13 +37,20 @@ public final class Openings {
     private final Loop loop;
     private final Requests requests;
     private final Views views;
+    private final Runnable beforeAsking;
     private final Set<Opening> waiting = new LinkedHashSet<>();
     private final Map<String, Requests.Request> askedFor = new HashMap<>();
 
-    public Openings(Loop loop, Requests requests, Views views) {
+    public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking) {
         this.loop = loop;
         this.requests = requests;
         this.views = views;
+        this.beforeAsking = beforeAsking;
+    }
+
+    /** Tells whether the gateway has been asked for shares, and has not answered. */
+    public boolean isAsking() {
+        return !askedFor.isEmpty();
     }
 
     public void open(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
@@ -91,6 +98,7 @@ public final class Openings {
     }
 
     private void ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
+        beforeAsking.run();
         Requests.Request request = requests.send(
                 number -> new ToGateway.Open(number, names, create),
                 ToProcess.Opened.class,

@@ -102,7 +102,7 @@ public final class Views {
         }
     }
 
-    public void onSessionLost() {
+    void onSessionLost() {
         for (LiveShare share : staging) {
             share.dropStaged();
             if (share.standing == Standing.JOINING) {
@@ -112,7 +112,7 @@ public final class Views {
         clearFrame();
     }
 
-    public void onSection(Section section) {
+    void onSection(Section section) {
         LiveShare share = byId.get(section.share());
         if (share == null || share.standing == Standing.ADRIFT) {
             return;
@@ -128,7 +128,7 @@ public final class Views {
         }
     }
 
-    public void onFrameEnd(ToProcess.FrameEnd end) {
+    void onFrameEnd(ToProcess.FrameEnd end) {
         invariant(end.view() >= receivedTime, "the view goes back from %d to %d", receivedTime, end.view());
         invariant(end.view() >= stagedThrough, "a frame to %d holds an entry at %d", end.view(), stagedThrough);
         freshAtMicros = Math.max(freshAtMicros, connection.probes().sentMicros(end.probe()));
@@ -154,6 +154,17 @@ public final class Views {
         } else {
             publish();
         }
+    }
+
+    long receivedTime() {
+        return receivedTime;
+    }
+
+    /** Returns the ids of the open shares, or none if any of them is not at the received view. */
+    List<Integer> idsIfAllAreCurrent() {
+        return byId.values().stream().allMatch(share -> share.standing == Standing.CURRENT)
+                ? List.copyOf(byId.keySet())
+                : List.of();
     }
 
     @Nullable

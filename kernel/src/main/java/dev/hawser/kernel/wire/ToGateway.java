@@ -18,22 +18,39 @@ public sealed interface ToGateway extends Message {
      * @param cluster the cluster that the process has talked to before, or 0
      * @param view the process's view, below which no frame may take it
      * @param shares the shares of which it holds a copy at that view
-     * @param operator asks, with the admin right, for a session that a gateway serves even while it reaches no group,
-     *     and that may open every share
      */
-    record Hello(int version, long cluster, String token, long view, List<Integer> shares, boolean operator)
+    record Hello(int version, long cluster, String token, long view, List<Integer> shares, Role role)
             implements ToGateway {
-        public Hello(int version, long cluster, String token, long view, List<Integer> shares) {
-            this(version, cluster, token, view, shares, false);
+        /** What the session is for. Each role has its own kind of message. */
+        public enum Role {
+            ORDINARY(1),
+            /** It takes the admin right. It is served even while the gateway reaches no group, and may open every share. */
+            OPERATOR(12),
+            /** The process has another session for its frames. This one gets only those that its turns and commits wait for. */
+            SHORTCUT(13);
+
+            private final int kind;
+
+            Role(int kind) {
+                this.kind = kind;
+            }
         }
 
-        public Hello asOperator() {
-            return new Hello(version, cluster, token, view, shares, true);
+        public Hello(int version, long cluster, String token, long view, List<Integer> shares) {
+            this(version, cluster, token, view, shares, Role.ORDINARY);
+        }
+
+        public Hello as(Role other) {
+            return new Hello(version, cluster, token, view, shares, other);
+        }
+
+        public boolean operator() {
+            return role == Role.OPERATOR;
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(operator ? 12 : 1)
+            out.writeByte(role.kind)
                     .writeVarint(version)
                     .writeLong(cluster)
                     .writeString(token)
@@ -134,6 +151,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Says that the process has all its shares up to the view, from another session. Later frames start there. */
+    record Have(long view) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(14).writeVarint(view);
+        }
+    }
+
     static ToGateway read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -155,7 +180,9 @@ public sealed interface ToGateway extends Message {
             case 9 -> new Probe(in.readVarint());
             case 10 -> new Renew(in.readString());
             case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
-            case 12 -> readHello(in).asOperator();
+            case 12 -> readHello(in).as(Hello.Role.OPERATOR);
+            case 13 -> readHello(in).as(Hello.Role.SHORTCUT);
+            case 14 -> new Have(in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import java.util.List;
 
@@ -152,6 +153,19 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /**
+     * Comes ahead of a grant, to say that many processes take turns on a key that the turn writes. It may be ignored.
+     *
+     * @param gateway where a shortcut to the key's leader would go, or empty if none would help
+     */
+    record HotKey(int share, Key key, String gateway) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(16).writeVarint(share));
+            out.writeString(gateway);
+        }
+    }
+
     /** What became of an id. */
     enum Resolution {
         COMMITTED,
@@ -177,6 +191,7 @@ public sealed interface ToProcess extends Message {
             case 13 -> new Pulse(in.readVarint(), in.readVarint(), in.readList(ByteReader::readInt));
             case 14 -> new AdminReply(in.readInt(), in.readString());
             case 15 -> new Gateways(in.readList(ByteReader::readString));
+            case 16 -> new HotKey(in.readInt(), Key.read(in), in.readString());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -22,6 +22,9 @@ public interface Catalog extends Roster {
     /** Returns the addresses of the gateways that processes should use. */
     List<String> gateways();
 
+    /** Returns the server's address if it is one of {@link #gateways}, and else the empty string. */
+    String gatewayOn(int server);
+
     @Nullable
     ShareEntry share(int id);
 

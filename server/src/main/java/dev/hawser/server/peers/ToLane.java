@@ -3,6 +3,7 @@ package dev.hawser.server.peers;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Message;
 
@@ -35,6 +36,15 @@ public sealed interface ToLane extends Message {
         }
     }
 
+    /** Goes ahead of a {@link TurnReady}, for each key that the turn writes and that has often been handed on lately. */
+    record HotKey(TxId id, int share, Key key) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(5));
+            key.write(out.writeVarint(share));
+        }
+    }
+
     /** What a group knows of a fenced id. */
     enum Finding {
         COMMITTED,
@@ -52,6 +62,7 @@ public sealed interface ToLane extends Message {
             case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
             case 2 -> new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
+            case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param longRetentionMicros how long a commit is kept that its sender has not acknowledged
  * @param deleteRetentionMicros how long deletes are remembered, and so how old a snapshot may be that reads an absence
  * @param parkAfterMicros how long an undecided attempt may hold back views
+ * @param hotGapMicros how closely handoffs must follow each other for a key to count as hot
  * @param feedTailBytes how much of its feed a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  */
@@ -18,6 +19,7 @@ public record StoreSettings(
         long longRetentionMicros,
         long deleteRetentionMicros,
         long parkAfterMicros,
+        long hotGapMicros,
         int feedTailBytes,
         int chunkBytes) {
 
@@ -27,6 +29,7 @@ public record StoreSettings(
             Micros.of(Duration.ofDays(1).plusMinutes(5)),
             Micros.ofSeconds(60),
             Micros.ofSeconds(2),
+            Micros.ofMillis(50),
             8 << 20,
             512 << 10);
 }

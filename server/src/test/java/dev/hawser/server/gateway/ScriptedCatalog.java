@@ -60,6 +60,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public String gatewayOn(int server) {
+        return "server" + server;
+    }
+
+    @Override
     public @Nullable ShareEntry share(int id) {
         return id >= 1 && id <= shares.size() ? shares.get(id - 1) : null;
     }

@@ -40,7 +40,8 @@ public final class SimulatedClient {
         this.application = process.newLoop("application", LOOP_LAG_MICROS);
         Loop connection = process.newLoop("connection", LOOP_LAG_MICROS);
         Executor bodies = bodyLagMicros == 0 ? Runnable::run : process.newLoop("bodies", bodyLagMicros);
-        var settings = new ClientSettings(gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, true, false);
+        var settings =
+                new ClientSettings(gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, true, true, false);
         this.hawser = HawserClient.start(settings, connection, cluster.links().dialer(process, connection));
     }
 

@@ -27,6 +27,9 @@ public final class FrameStream {
     /** A process that has taken a turn keeps the full beat this long, since a stale view would make it lose again. */
     private static final long CONTENDER_MICROS = Micros.ofSeconds(5);
 
+    /** A frame of less than this is not worth sending ahead of a turn. */
+    private static final long FAR_BEHIND_MICROS = Micros.ofMillis(10);
+
     private static final long FIRST_JOIN_CHECK_MICROS = 500;
     private static final Timer NO_TIMER = () -> {};
 
@@ -39,12 +42,15 @@ public final class FrameStream {
     private final Probes probes = new Probes();
     private final TimeQueue afterFrames = new TimeQueue();
     private final Runnable stir = this::stir;
+    private final boolean watches;
     private final Timer beat;
     private Timer closedWait = NO_TIMER;
     private Timer joinCheck = NO_TIMER;
 
-    /** The view of the last frame that was written in full. */
+    /** Where the next frame starts: at the last that was written in full, or at what the process has from elsewhere. */
     private long view;
+
+    private long viewFromElsewhere;
 
     private long lastFrameAtMicros;
     private long contendsUntilMicros = Long.MIN_VALUE;
@@ -58,8 +64,19 @@ public final class FrameStream {
     private long probeUnderWay;
     private boolean stepPosted;
 
-    /** Starts with shares of which the process has a copy at the view, and takes over the holds on them. */
-    public FrameStream(Routes routes, Pacer pacer, Outlet outlet, Counts counts, long view, List<OpenShare> shares) {
+    /**
+     * Starts with shares of which the process has a copy at the view, and takes over the holds on them.
+     *
+     * @param watches whether it gets frames on the beat. A shortcut gets only those that are hurried.
+     */
+    public FrameStream(
+            Routes routes,
+            Pacer pacer,
+            Outlet outlet,
+            Counts counts,
+            long view,
+            List<OpenShare> shares,
+            boolean watches) {
         this.routes = routes;
         this.pacer = pacer;
         this.outlet = outlet;
@@ -68,7 +85,8 @@ public final class FrameStream {
         this.joins = new Joins(routes, outlet, open);
         this.lastFrameAtMicros = routes.loop().nowMicros() - (shares.isEmpty() ? 0 : QUIET_MICROS);
         shares.forEach(open::add);
-        this.beat = pacer.onBeat(this::onBeat);
+        this.watches = watches;
+        this.beat = watches ? pacer.onBeat(this::onBeat) : NO_TIMER;
     }
 
     /** Has the shares join at one frame, or fails the request. It takes over the holds on them. */
@@ -122,7 +140,14 @@ public final class FrameStream {
         probes.arrived(number, routes.hub().round());
     }
 
+    /** A shortcut has the main session to fall back on, so it is told of anything that could make a turn wait. */
     public List<Integer> unavailableShares() {
+        if (!watches) {
+            return Arrays.stream(open.shares())
+                    .filter(share -> share.tap().window() == null || routes.seemsLeaderless(share.group()))
+                    .map(OpenShare::id)
+                    .toList();
+        }
         if (open.unreachableGroup() == null) {
             return List.of();
         }
@@ -133,7 +158,7 @@ public final class FrameStream {
     }
 
     public long lagMicros() {
-        return open.size() == 0 ? 0 : Math.max(0, open.closed() - view);
+        return open.size() == 0 || !watches ? 0 : Math.max(0, open.closed() - view);
     }
 
     /** See {@link dev.hawser.server.gateway.lane.Caller#confirm}. */
@@ -147,6 +172,29 @@ public final class FrameStream {
         } else {
             outlet.send(commit);
             hurry(commit.time());
+        }
+    }
+
+    /** Leaves out of later frames what the process already has. The time is the process's own, so no group is asked for it. */
+    public void skipTo(long time) {
+        viewFromElsewhere = Math.max(viewFromElsewhere, time);
+        if (underWay == null && time > view) {
+            moveOn(time);
+            outlet.release();
+        }
+    }
+
+    /** Brings a shortcut up to date while its turn is queued, which leaves less for the frame that others wait behind. */
+    public void prepareForTurn() {
+        if (!watches && open.size() > 0 && open.closed() > view + FAR_BEHIND_MICROS) {
+            hurry(open.closed());
+        }
+    }
+
+    /** Without a beat, this is what retries a frame that could not be made. */
+    public void tick() {
+        if (!watches && (hurryFrom != Alarm.NEVER || !joins.isEmpty())) {
+            onBeat();
         }
     }
 
@@ -314,10 +362,14 @@ public final class FrameStream {
 
     private void finish(Frame frame) {
         underWay = null;
-        view = frame.view();
         lastFrameAtMicros = routes.loop().nowMicros();
         counts.frames++;
-        outlet.send(new FrameEnd(view, probeUnderWay));
+        outlet.send(new FrameEnd(frame.view(), probeUnderWay));
+        moveOn(Math.max(frame.view(), viewFromElsewhere));
+    }
+
+    private void moveOn(long newView) {
+        view = newView;
         afterFrames.runThrough(view);
         hurryFrom = hurryTo > view ? Math.max(hurryFrom, view + 1) : Alarm.NEVER;
         if (hurryFrom != Alarm.NEVER && open.size() == 0) {

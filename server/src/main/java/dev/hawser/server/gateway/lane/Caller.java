@@ -21,6 +21,9 @@ public interface Caller {
     /** Sends the message with whatever else this turn of the loop has for the process. A closed session drops it. */
     void send(ToProcess message);
 
+    /** Has a hint go out with the grant that follows it. */
+    void hint(ToProcess.HotKey hint, boolean isLedHere);
+
     /** Tells of a commit, and sends a frame that holds it as soon as there can be one. The time must be a server's. */
     void confirm(ToProcess.Committed commit);
 

@@ -227,6 +227,7 @@ final class Connection implements Link.Listener {
                 session.endTurns();
             }
             tellOfGateways();
+            session.frames().tick();
             session.checkExpiry();
         }
     }

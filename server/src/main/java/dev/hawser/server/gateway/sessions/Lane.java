@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.sessions;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Catalog;
@@ -86,7 +87,7 @@ public final class Lane {
     }
 
     public void start() {
-        courier.open(Mailbox.Kind.LANE, services.routes().lane(), ToLane::read, (from, message) -> take(message));
+        courier.open(Mailbox.Kind.LANE, services.routes().lane(), ToLane::read, this::take);
         leaders.onChange(loop, group -> {
             services.turns().leaderChanged(group);
             services.commits().leaderChanged(group);
@@ -127,12 +128,16 @@ public final class Lane {
                 List.of());
     }
 
-    private void take(ToLane message) {
+    private void take(int server, ToLane message) {
         if (message instanceof ToLane.Voted voted) {
             services.routes().hub().progress(voted.group()).heard();
             services.commits().take(voted);
         } else if (message instanceof ToLane.TurnReady ready) {
             services.turns().take(ready);
+        } else if (message instanceof ToLane.HotKey hot) {
+            var hint = new ToProcess.HotKey(
+                    hot.share(), hot.key(), services.catalog().gatewayOn(server));
+            services.turns().callerOf(hot.id()).ifPresent(caller -> caller.hint(hint, server == courier.self()));
         } else if (message instanceof ToLane.Fenced fenced) {
             services.resolver().take(fenced);
         }

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
@@ -34,6 +35,7 @@ final class Session implements Caller {
     private final Requests requests;
     private final Origins.OfSession origins;
     private final boolean operators;
+    private final boolean shortcut;
     private Identity identity;
     private long identifiedAtMicros;
     private boolean renewing;
@@ -52,13 +54,15 @@ final class Session implements Caller {
         this.identity = identity;
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
+        this.shortcut = hello.role() == ToGateway.Hello.Role.SHORTCUT;
         this.frames = new FrameStream(
                 services.routes(),
                 services.pacer(),
                 outlet,
                 services.counts(),
                 hello.view(),
-                services.hold(shares, identity));
+                services.hold(shares, identity),
+                !shortcut);
         this.committer = services.commits().newCommitter(this);
         this.turnTaker = services.turns().newTaker(this);
         this.origins = services.origins().newSession(identity.owner());
@@ -72,12 +76,16 @@ final class Session implements Caller {
         if (message instanceof ToGateway.Submit submit) {
             submit(submit.attempt(), bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
+            frames.prepareForTurn();
             services.turns().ask(turnTaker, ask, bytes);
         } else if (message instanceof ToGateway.EndTurn end) {
             services.turns().end(this, end.id());
         } else if (message instanceof ToGateway.Probe probe) {
             frames.probed(probe.number());
             send(new ToProcess.Pulse(probe.number(), services.routes().hub().loggedTime(), frames.unavailableShares()));
+        } else if (message instanceof ToGateway.Have have) {
+            ByteReader.require(!services.routes().isImpossible(have.view()), "a view lies far in the future");
+            frames.skipTo(have.view());
         } else if (message instanceof ToGateway.Close close) {
             frames.closeShare(close.share());
         } else if (message instanceof ToGateway.Renew renew) {
@@ -174,6 +182,11 @@ final class Session implements Caller {
     @Override
     public void send(ToProcess message) {
         outlet.send(message);
+    }
+
+    @Override
+    public void hint(ToProcess.HotKey hint, boolean isLedHere) {
+        outlet.sendWithNext(isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "") : hint);
     }
 
     @Override

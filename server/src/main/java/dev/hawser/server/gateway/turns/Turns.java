@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -109,6 +110,11 @@ public final class Turns {
         if (!taker.account.isEmpty()) {
             turns.values().stream().filter(turn -> turn.taker == taker).toList().forEach(Turn::forfeit);
         }
+    }
+
+    /** Returns the session that has asked for the id's turn. */
+    public Optional<Caller> callerOf(TxId id) {
+        return Optional.ofNullable(turns.get(id)).map(turn -> turn.taker.caller);
     }
 
     public void take(TurnReady ready) {

@@ -31,6 +31,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         unheardMicros,
                         deletesMicros,
                         store.parkAfterMicros(),
+                        store.hotGapMicros(),
                         store.feedTailBytes(),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))

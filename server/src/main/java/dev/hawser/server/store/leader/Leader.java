@@ -19,6 +19,7 @@ import dev.hawser.server.store.state.Applier;
 import dev.hawser.server.store.state.Batch;
 import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.GroupState;
+import dev.hawser.server.store.turns.HotKeys;
 import dev.hawser.server.store.turns.HotObjects;
 import dev.hawser.server.store.turns.Turns;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class Leader {
     private final VoteExchange exchange;
     private final Turns turns;
     private final HotObjects hotObjects = new HotObjects();
+    private final HotKeys hotKeys;
     private final Admission admission;
     private final Feeds feeds;
     private final Copies copies;
@@ -64,6 +66,7 @@ public final class Leader {
         batcher = new Batcher(context, replica, stamps);
         exchange = new VoteExchange(context, state, batcher, stamps);
         turns = new Turns(state, new TurnsHost());
+        hotKeys = new HotKeys(context.settings().hotGapMicros());
         admission = new Admission(context, state, batcher, turns, exchange, hotObjects);
         feeds = new Feeds(context, state, tail);
         copies = new Copies(context, state);
@@ -252,6 +255,10 @@ public final class Leader {
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
             if (turns.isAwaited(request.id())) {
                 context.courier().favour(lane.server());
+            }
+            for (ToLane.HotKey hint : hotKeys.onGrant(request, nowMicros())) {
+                context.courier().favour(lane.server());
+                context.courier().send(lane, hint);
             }
             context.courier().send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
         }

@@ -1,0 +1,57 @@
+package dev.hawser.client.shortcut;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The keys that leaders have lately called hot, and where the shortcut to each would go. */
+final class HotKeys {
+    private static final int MAX_KEYS = 64;
+    private static final long MEMORY_MICROS = Micros.ofSeconds(60);
+
+    private record Place(int share, Key key) {}
+
+    private record Hint(String gateway, long heardAtMicros) {}
+
+    /** The oldest hint comes first. */
+    private final Map<Place, Hint> hints = new LinkedHashMap<>();
+
+    void remember(ToProcess.HotKey hint, long nowMicros) {
+        var place = new Place(hint.share(), hint.key());
+        if (hints.remove(place) == null && hints.size() == MAX_KEYS) {
+            hints.remove(hints.keySet().iterator().next());
+        }
+        hints.put(place, new Hint(hint.gateway(), nowMicros));
+    }
+
+    boolean isEmpty() {
+        return hints.isEmpty();
+    }
+
+    /** Returns the address for the key's shortcut, which is empty if it needs none, or null if the key is not hot. */
+    @Nullable
+    String gatewayOf(int share, Key key) {
+        Hint hint = hints.get(new Place(share, key));
+        return hint == null ? null : hint.gateway;
+    }
+
+    List<String> gateways() {
+        return hints.values().stream()
+                .map(Hint::gateway)
+                .filter(gateway -> !gateway.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    void forgetUnlessHeardSince(int share, Key key, long sinceMicros) {
+        hints.computeIfPresent(new Place(share, key), (place, hint) -> hint.heardAtMicros < sinceMicros ? null : hint);
+    }
+
+    void forgetOld(long nowMicros) {
+        hints.values().removeIf(hint -> nowMicros - hint.heardAtMicros > MEMORY_MICROS);
+    }
+}

@@ -1,0 +1,204 @@
+package dev.hawser.client.shortcut;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.client.connection.Alarm;
+import dev.hawser.client.connection.Connection;
+import dev.hawser.client.view.Intake;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link Shortcut} to each server that leads a hot key, and chooses the way for turns and their attempts.
+ *
+ * <p>A shortcut lives only while the main session and the set of open shares stay as they were when it was made. It is
+ * dialled in the background, and nothing ever waits for one.
+ */
+public final class Shortcuts {
+    private static final Logger LOG = LoggerFactory.getLogger(Shortcuts.class);
+    private static final int MAX_SHORTCUTS = 3;
+    private static final long TICK_MICROS = Micros.ofMillis(250);
+
+    /** An address that has failed is left alone for this long, or up to twice as long. */
+    private static final long REST_MICROS = Micros.ofSeconds(2);
+
+    private final boolean enabled;
+    private final Loop loop;
+    private final Dialer dialer;
+    private final Connection connection;
+    private final Intake intake;
+    private final Listener listener;
+    private final Alarm ticker;
+    private final HotKeys hotKeys = new HotKeys();
+    private final Map<String, Shortcut> byAddress = new LinkedHashMap<>();
+    private final Map<String, Long> restsUntilMicros = new HashMap<>();
+
+    public Shortcuts(
+            boolean enabled, Loop loop, Dialer dialer, Connection connection, Intake intake, Listener listener) {
+        this.enabled = enabled;
+        this.loop = loop;
+        this.dialer = dialer;
+        this.connection = connection;
+        this.intake = intake;
+        this.listener = listener;
+        ticker = new Alarm(loop, this::tick);
+    }
+
+    public void onHint(ToProcess.HotKey hint) {
+        if (enabled) {
+            hotKeys.remember(hint, loop.nowMicros());
+            ticker.ringBy(loop.nowMicros() + TICK_MICROS);
+            dialIfMissing(hint.gateway());
+        }
+    }
+
+    public boolean knowsHotKeys() {
+        return !hotKeys.isEmpty();
+    }
+
+    public boolean isHot(int share, Key key) {
+        return hotKeys.gatewayOf(share, key) != null;
+    }
+
+    /** Hears that a turn on the key has been granted. Had the key still been hot, a hint would have come first. */
+    public void onGranted(int share, Key key, long askedAtMicros) {
+        hotKeys.forgetUnlessHeardSince(share, key, askedAtMicros);
+    }
+
+    /** Asks for a turn that is mainly about the key, by its shortcut if one is ready. */
+    public void ask(ToGateway.AskTurn ask, int share, Key key) {
+        endErrand(ask.id());
+        Shortcut shortcut = byAddress.isEmpty() ? null : byAddress.get(hotKeys.gatewayOf(share, key));
+        if (shortcut != null && shortcut.isReady()) {
+            shortcut.ask(ask);
+        } else {
+            connection.send(ask);
+        }
+    }
+
+    /** Sends a message about a transaction the way that its turn was asked for. */
+    public void send(TxId id, byte[] message) {
+        for (Shortcut shortcut : byAddress.values()) {
+            if (shortcut.errands.contains(id)) {
+                shortcut.send(message);
+                return;
+            }
+        }
+        connection.send(message);
+    }
+
+    /** Has whatever follows about the transaction go by the main session. */
+    public void endErrand(TxId id) {
+        if (!byAddress.isEmpty()) {
+            byAddress.values().forEach(shortcut -> shortcut.errands.remove(id));
+        }
+    }
+
+    public void afterMainFrame() {
+        if (!byAddress.isEmpty()) {
+            List.copyOf(byAddress.values()).forEach(Shortcut::afterMainFrame);
+        }
+    }
+
+    public void flush() {
+        byAddress.values().forEach(Shortcut::flush);
+    }
+
+    /** Ends every shortcut, as the open shares or the main session are changing. Those still wanted are made anew. */
+    public void closeAll() {
+        List.copyOf(byAddress.values()).forEach(this::close);
+    }
+
+    void onAnswer(ToProcess message) {
+        if (message instanceof ToProcess.Refused refused) {
+
+            listener.onRefusedByShortcut(refused);
+        } else {
+            listener.onMessage(message);
+        }
+    }
+
+    void afterFrame(Shortcut from) {
+        if (from.errands.isEmpty()) {
+            // Nobody waits for this process now, so there is time to spare the main session the same entries.
+            intake.tellMainSession();
+        }
+    }
+
+    void onFailed(Shortcut failed, String reason) {
+        LOG.debug("The shortcut to {} is given up: {}", failed.address, reason);
+        restsUntilMicros.put(
+                failed.address, loop.nowMicros() + REST_MICROS + loop.random().nextLong(REST_MICROS));
+        close(failed);
+    }
+
+    private void close(Shortcut shortcut) {
+        if (byAddress.remove(shortcut.address, shortcut)) {
+            shortcut.close();
+            if (connection.isUp()) {
+                shortcut.errands.forEach(listener::onErrandLost);
+            }
+        }
+    }
+
+    private void tick() {
+        if (connection.state() == ConnectionState.CLOSED) {
+            return;
+        }
+        long now = loop.nowMicros();
+        hotKeys.forgetOld(now);
+        restsUntilMicros.values().removeIf(until -> until <= now);
+        List<String> wanted = hotKeys.gateways();
+        for (Shortcut shortcut : List.copyOf(byAddress.values())) {
+            if (wanted.contains(shortcut.address) || !shortcut.errands.isEmpty()) {
+                shortcut.tick(connection.token());
+            } else {
+                close(shortcut);
+            }
+        }
+        wanted.forEach(this::dialIfMissing);
+        if (!hotKeys.isEmpty() || !byAddress.isEmpty()) {
+            ticker.ringBy(now + TICK_MICROS);
+        }
+    }
+
+    private void dialIfMissing(String address) {
+        if (address.isEmpty()
+                || byAddress.containsKey(address)
+                || byAddress.size() == MAX_SHORTCUTS
+                || restsUntilMicros.containsKey(address)
+                || !connection.mayAlsoDial(address)
+                || listener.isOpening()) {
+            return;
+        }
+        ToGateway.Hello hello = intake.shortcutHello(connection.cluster(), connection.token());
+        if (hello != null) {
+            byAddress.put(address, new Shortcut(this, loop, dialer, intake, address, hello));
+        }
+    }
+
+    /** The rest of the client, as its shortcuts see it. */
+    public interface Listener {
+        /** Tells whether the main session has been asked for shares, and has not answered. */
+        boolean isOpening();
+
+        /** Takes a grant, a verdict or a hint, as if the main session had brought it. */
+        void onMessage(ToProcess message);
+
+        /** A copy of an attempt has had no effect, for a reason that need not hold at the main gateway. */
+        void onRefusedByShortcut(ToProcess.Refused refused);
+
+        /** A transaction's turn or attempt has been lost with a shortcut, and the main session must take it over. */
+        void onErrandLost(TxId id);
+    }
+}

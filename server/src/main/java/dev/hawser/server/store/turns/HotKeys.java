@@ -1,0 +1,64 @@
+package dev.hawser.server.store.turns;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the keys that are handed from one process's turn to another's many times a second. Turns on such a key are worth a
+ * shortcut to this server. Turns that are as many but scattered are not, as nobody waits long behind them.
+ */
+public final class HotKeys {
+    private static final int MAX_TRACKED = 1024;
+    private static final int MAX_CLAIMS_COUNTED = 8;
+
+    /** Each handoff adds some heat, which is counted as the time that it takes to drain away. */
+    private static final long HOT_MICROS = Micros.ofMillis(500);
+
+    private static final long MAX_HEAT_MICROS = Micros.ofSeconds(3);
+
+    private record Heat(long lastOrigin, long coldAtMicros) {}
+
+    private final long gapMicros;
+
+    /** The claim that was granted longest ago comes first. */
+    private final Map<Claim, Heat> heats = new LinkedHashMap<>();
+
+    /** A key gets hot while its handoffs are less than the gap apart. */
+    public HotKeys(long gapMicros) {
+        this.gapMicros = gapMicros;
+    }
+
+    /** Counts a grant, and returns the hints for those keys that the turn writes and that are hot. */
+    public List<ToLane.HotKey> onGrant(ToGroup.QueueForTurn turn, long nowMicros) {
+        List<ToLane.HotKey> hot = new ArrayList<>(0);
+        int counted = 0;
+        for (Claim claim : turn.claims()) {
+            if (claim.mode() == Claim.Mode.WRITE
+                    && claim.span() instanceof Key key
+                    && counted++ < MAX_CLAIMS_COUNTED
+                    && warm(claim, turn.id().origin(), nowMicros) > HOT_MICROS) {
+                hot.add(new ToLane.HotKey(turn.id(), claim.share(), key));
+            }
+        }
+        return hot;
+    }
+
+    private long warm(Claim claim, long origin, long nowMicros) {
+        Heat before = heats.remove(claim);
+        long heatMicros = 0;
+        if (before != null) {
+            heatMicros = Math.max(0, before.coldAtMicros - nowMicros) + (before.lastOrigin == origin ? 0 : gapMicros);
+        } else if (heats.size() == MAX_TRACKED) {
+            heats.remove(heats.keySet().iterator().next());
+        }
+        heats.put(claim, new Heat(origin, nowMicros + Math.min(heatMicros, MAX_HEAT_MICROS)));
+        return heatMicros;
+    }
+}
