@@ -62,7 +62,7 @@ public final class Leader {
         this.context = context;
         this.state = state;
         this.term = term;
-        stamps = new Stamps(context.loop(), context.clock());
+        stamps = new Stamps(context::nowMicros, context.clock());
         batcher = new Batcher(context, replica, stamps);
         exchange = new VoteExchange(context, state, batcher, stamps);
         turns = new Turns(state, new TurnsHost());

@@ -1,8 +1,8 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ClusterClock;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses the times in a leader's batches, so that views wait as little as they can. Any choice is safe, since a commit
@@ -20,7 +20,7 @@ final class Stamps {
     /** Slower votes and rounds come from a fault, and say nothing of the usual. */
     private static final long SLOWEST_MICROS = Micros.ofMillis(10);
 
-    private static final double SMOOTHING = 1.0 / 64;
+    private static final double SMOOTHING = 1.0 / 16;
     private static final double HEADROOM_VOTE_WAITS = 1.3;
 
     /** Another group may have just begun a round, and only the one after that logs the present. */
@@ -29,23 +29,24 @@ final class Stamps {
     /** No proposal lies further ahead of its leader's clock. */
     static final long MAX_HEADROOM_MICROS = (long) (HEADROOM_VOTE_WAITS * SLOWEST_MICROS);
 
-    /** With fewer attempts on several groups than one in this long, there is seldom anybody for one to hold back. */
-    private static final long BUSY_GAP_MICROS = Micros.ofMillis(10);
+    /** A group that awaits votes for less than this part of the time seldom holds anybody back. */
+    private static final double BUSY_PART = 0.2;
 
+    private static final long LONG_GAP_MICROS = Micros.ofMillis(100);
     private static final long MEMORY_MICROS = Micros.ofSeconds(2);
 
-    private final Loop loop;
+    private final LongSupplier nowMicros;
     private final ClusterClock clock;
     private double voteWaitMicros;
     private double roundMicros;
-    private double votesGapMicros = 2 * BUSY_GAP_MICROS;
+    private double votesGapMicros = SLOWEST_MICROS;
     private long votesInAtMicros;
     private long queuedAtMicros;
 
-    Stamps(Loop loop, ClusterClock clock) {
-        this.loop = loop;
+    Stamps(LongSupplier nowMicros, ClusterClock clock) {
+        this.nowMicros = nowMicros;
         this.clock = clock;
-        votesInAtMicros = loop.nowMicros() - MEMORY_MICROS;
+        votesInAtMicros = nowMicros.getAsLong() - MEMORY_MICROS;
         queuedAtMicros = votesInAtMicros;
     }
 
@@ -57,7 +58,7 @@ final class Stamps {
 
     /** Returns the proposal for the attempts that such a batch prepares. */
     long proposal() {
-        boolean busy = votesGapMicros < BUSY_GAP_MICROS && isRecent(votesInAtMicros);
+        boolean busy = voteWaitMicros > BUSY_PART * votesGapMicros && isRecent(votesInAtMicros);
         return clock.now() + (busy ? (long) (HEADROOM_VOTE_WAITS * voteWaitMicros) : 0);
     }
 
@@ -68,18 +69,18 @@ final class Stamps {
 
     /** Notes how long after this group's own vote on an attempt the others' were in. */
     void onVotesIn(long sinceOwnVoteMicros) {
-        long now = loop.nowMicros();
+        long now = nowMicros.getAsLong();
         voteWaitMicros = smoothed(voteWaitMicros, Math.min((long) roundMicros + sinceOwnVoteMicros, SLOWEST_MICROS));
-        votesGapMicros = smoothed(votesGapMicros, Math.min(now - votesInAtMicros, MEMORY_MICROS));
+        votesGapMicros = smoothed(votesGapMicros, Math.min(now - votesInAtMicros, LONG_GAP_MICROS));
         votesInAtMicros = now;
     }
 
     void onLongQueue() {
-        queuedAtMicros = loop.nowMicros();
+        queuedAtMicros = nowMicros.getAsLong();
     }
 
     private boolean isRecent(long atMicros) {
-        return loop.nowMicros() - atMicros < MEMORY_MICROS;
+        return nowMicros.getAsLong() - atMicros < MEMORY_MICROS;
     }
 
     private static double smoothed(double mean, long sample) {

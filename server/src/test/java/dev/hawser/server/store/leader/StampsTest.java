@@ -1,18 +1,17 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.peers.ClusterClock;
-import dev.hawser.kernel.runtime.Micros;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.peers.ClusterClock;
+import org.junit.jupiter.api.Test;
 
 class StampsTest {
     private static final long ROUND_MICROS = Micros.ofMillis(2);
 
-    private final ManualLoop loop = new ManualLoop();
-    private final ClusterClock clock = new ClusterClock(loop::nowMicros);
-    private final Stamps stamps = new Stamps(loop, clock);
+    private long now;
+    private final ClusterClock clock = new ClusterClock(() -> now);
+    private final Stamps stamps = new Stamps(() -> now, clock);
 
     @Test
     void anOccasionalCommitOnSeveralGroupsWaitsForNoHeadroom() {
@@ -52,7 +51,7 @@ class StampsTest {
 
     private void exchangeVotesEvery(long gapMicros) {
         for (int attempt = 0; attempt < 500; attempt++) {
-            loop.advance(gapMicros);
+            now += gapMicros;
             stamps.onRound(ROUND_MICROS);
             stamps.onVotesIn(ROUND_MICROS);
         }
