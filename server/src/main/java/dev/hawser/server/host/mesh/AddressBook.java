@@ -2,6 +2,7 @@ package dev.hawser.server.host.mesh;
 
 import dev.hawser.kernel.runtime.Micros;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,13 @@ final class AddressBook {
         if (!address.equals(listed.put(server, address))) {
             addresses.put(server, address);
         }
+    }
+
+    /** Returns the servers that the directory lists, but for those that the last try did not reach. */
+    synchronized List<Integer> reachable() {
+        return listed.keySet().stream()
+                .filter(server -> !troubles.containsKey(server))
+                .toList();
     }
 
     synchronized void reached(int server) {

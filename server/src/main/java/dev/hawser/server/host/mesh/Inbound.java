@@ -60,6 +60,10 @@ final class Inbound extends ChannelInboundHandlerAdapter {
             return;
         }
         Tagged tagged = (Tagged) read;
+        if (tagged.tag() == Tags.MAILBOXES) {
+            mesh.standby().onMailboxes(heard.from(), tagged.message());
+            return;
+        }
         Inbox inbox = mesh.inbox(tagged.tag());
         if (inbox == null) {
             return;

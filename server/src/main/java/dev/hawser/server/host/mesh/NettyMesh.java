@@ -22,6 +22,8 @@ import io.netty.channel.ChannelPipeline;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +50,7 @@ public final class NettyMesh implements Mesh {
     private final Map<Loop, Sender> senders = new ConcurrentHashMap<>();
     private final Map<Integer, Inbox> inboxes = new ConcurrentHashMap<>();
     private final AtomicLong bytesFromOtherThreads = new AtomicLong();
+    private final Standby standby = new Standby(this);
     private volatile long clusterId;
 
     /** Makes a mesh. The first loop takes the messages of senders that don't yet know better. */
@@ -58,6 +61,7 @@ public final class NettyMesh implements Mesh {
         this.tls = tls;
         this.addressBook = new AddressBook(config.seeds(), config.routes());
         addLoop(firstLoop);
+        standby.start(firstLoop);
     }
 
     /** Gives a loop, which must never block, sockets of its own. */
@@ -195,6 +199,23 @@ public final class NettyMesh implements Mesh {
     @Nullable
     Inbox inbox(int tag) {
         return inboxes.get(tag);
+    }
+
+    /** Returns the index of the loop of each open mailbox whose loop serves sockets. */
+    Map<Integer, Integer> loopsByTag() {
+        Map<Integer, Integer> indexes = new TreeMap<>();
+        inboxes.forEach((tag, inbox) -> indexes.put(tag, inbox.loopIndex()));
+        indexes.values().removeIf(index -> index < 0);
+        return indexes;
+    }
+
+    /** Returns a loop's sender, which only that loop may use. */
+    Sender senderOf(int loopIndex) {
+        return Objects.requireNonNull(senders.get(loops.get(loopIndex)));
+    }
+
+    Standby standby() {
+        return standby;
     }
 
     List<NettyLoop> loops() {

@@ -2,7 +2,9 @@ package dev.hawser.server.host.mesh;
 
 import dev.hawser.net.NettyLoop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** One loop's connections to the other servers, and which of them leads to each mailbox. */
 final class Sender {
@@ -21,6 +23,13 @@ final class Sender {
     void send(int server, int tag, byte[] message) {
         Outbound known = byMailboxTag.get(new Place(server, tag));
         (known != null ? known : redirect(server, tag, 0)).send(tag, message);
+    }
+
+    /** Makes sure of a connection to each of a server's loops that one of the mailboxes is on. */
+    void keepOpen(int server, Map<Integer, Integer> loopsByTag) {
+        Set<Outbound> needed = new HashSet<>();
+        loopsByTag.forEach((tag, loopIndex) -> needed.add(redirect(server, tag, loopIndex)));
+        needed.forEach(outbound -> outbound.send(Tags.KEEP_OPEN, new byte[0]));
     }
 
     /** Sends a mailbox's messages to the given loop of its server from now on. */

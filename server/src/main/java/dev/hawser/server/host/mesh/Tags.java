@@ -2,6 +2,7 @@ package dev.hawser.server.host.mesh;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.replication.world.Mailbox;
 
 /** The tags on a connection between servers: a mailbox's kind and number, or a negative number for the mesh itself. */
@@ -16,6 +17,12 @@ final class Tags {
     /** Back to the sender, in place of a greeting: where another process with the sender's id runs. See {@link Runs}. */
     static final int TWIN = -4;
 
+    /** To the receiver's first loop: the tag of each open mailbox and the index of its loop, as in {@link #REDIRECT}. */
+    static final int MAILBOXES = -5;
+
+    /** An empty message, which only makes sure that its connection works. */
+    static final int KEEP_OPEN = -6;
+
     private static final int NUMBER_BITS = 24;
 
     private Tags() {}
@@ -23,5 +30,11 @@ final class Tags {
     static int of(Mailbox.Kind kind, int number) {
         invariant(number >>> NUMBER_BITS == 0, "mailbox number %s is beyond %s bits", number, NUMBER_BITS);
         return kind.ordinal() << NUMBER_BITS | number;
+    }
+
+    static Mailbox.Kind kindOf(int tag) {
+        Mailbox.Kind[] kinds = Mailbox.Kind.values();
+        ByteReader.require(tag >>> NUMBER_BITS < kinds.length, "a mailbox is of an unknown kind");
+        return kinds[tag >>> NUMBER_BITS];
     }
 }

@@ -60,6 +60,33 @@ class NettyMeshTest {
     }
 
     @Test
+    void aReplicaAndALaneThatHaveNeverTalkedAreConnectedBeforeTheyDo() throws Exception {
+        open(two, 1);
+        one.mesh.open(
+                Mailbox.Kind.LANE,
+                0,
+                one.loops.get(2),
+                (from, message) -> delivered.add(new Delivery(from, message, NettyLoop.current())));
+        one.mesh.locate(2, two.address());
+        two.mesh.locate(1, one.address());
+        // Long enough for each to have told the other of its mailboxes more than once.
+        while (one.mesh.counters().sent().sum() < 4
+                || two.mesh.counters().sent().sum() < 4) {
+            Thread.sleep(10);
+        }
+
+        one.mesh.locate(2, "127.0.0.1:1");
+        two.mesh.locate(1, "127.0.0.1:1");
+        one.loops.get(2).execute(() -> one.mesh.send(group(2, 1), new byte[1]));
+        two.loops.get(1).execute(() -> two.mesh.send(new Mailbox(1, Mailbox.Kind.LANE, 0), new byte[1]));
+
+        assertThat(List.of(delivered.take().from(), delivered.take().from())).containsExactlyInAnyOrder(1, 2);
+        assertThat(one.mesh.counters().misrouted().sum()
+                        + two.mesh.counters().misrouted().sum())
+                .isZero();
+    }
+
+    @Test
     void theLargestMessageArrivesAndIsAnsweredAtAnAddressThatWasNeverConfigured() throws Exception {
         open(one, 0);
         open(two, 0);

@@ -1,0 +1,82 @@
+package dev.hawser.server.host.mesh;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.net.NettyLoop;
+import dev.hawser.replication.world.Mailbox;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Keeps open the connections that a change of leader will need.
+ *
+ * <p>A follower talks to no gateway. If it dialled them on taking the lead, and they it, a hundred TLS handshakes would
+ * queue for two threads while every view in the cluster waited. So servers tell each other which loops their mailboxes
+ * are on, and each loop stays connected to those that it might talk to. That also finds the connections which a restart
+ * has killed, before a commit is lost in one.
+ */
+final class Standby {
+    private static final long PERIOD_MICROS = Micros.ofSeconds(1);
+    private static final int ENTRY_BYTES = 2 * Integer.BYTES;
+
+    private final NettyMesh mesh;
+
+    Standby(NettyMesh mesh) {
+        this.mesh = mesh;
+    }
+
+    void start(NettyLoop firstLoop) {
+        firstLoop.execute(() -> firstLoop.every(PERIOD_MICROS, this::tellOfMailboxes));
+    }
+
+    private void tellOfMailboxes() {
+        Map<Integer, Integer> loopsByTag = mesh.loopsByTag();
+        var out = ByteBuffer.allocate(loopsByTag.size() * ENTRY_BYTES);
+        loopsByTag.forEach((tag, loopIndex) -> out.putInt(tag).putInt(loopIndex));
+        for (int server : mesh.addressBook().reachable()) {
+            mesh.senderOf(0).send(server, Tags.MAILBOXES, out.array());
+        }
+    }
+
+    /** Takes another server's list of its mailboxes. */
+    void onMailboxes(int server, byte[] list) {
+        ByteReader.require(list.length % ENTRY_BYTES == 0, "a list of mailboxes is cut short");
+        kindsNeededByLoop().forEach((ownLoop, needed) -> {
+            Map<Integer, Integer> loopsByTag = new TreeMap<>();
+            for (var in = ByteBuffer.wrap(list); in.hasRemaining(); ) {
+                int tag = in.getInt();
+                int loopIndex = in.getInt();
+                if (needed.contains(Tags.kindOf(tag))) {
+                    loopsByTag.put(tag, loopIndex);
+                }
+            }
+            mesh.loops().get(ownLoop).execute(() -> mesh.senderOf(ownLoop).keepOpen(server, loopsByTag));
+        });
+    }
+
+    private Map<Integer, Set<Mailbox.Kind>> kindsNeededByLoop() {
+        Map<Integer, Set<Mailbox.Kind>> needed = new TreeMap<>();
+        mesh.loopsByTag().forEach((tag, loopIndex) -> {
+            Mailbox.Kind kind = Tags.kindOf(tag);
+            needed.computeIfAbsent(loopIndex, unused -> EnumSet.noneOf(Mailbox.Kind.class))
+                    .addAll(partnersOf(kind));
+            if (kind == Mailbox.Kind.RAFT) {
+                // The log's loop has no sockets, so votes and acknowledgements leave from the first.
+                needed.computeIfAbsent(0, unused -> EnumSet.noneOf(Mailbox.Kind.class))
+                        .add(kind);
+            }
+        });
+        return needed;
+    }
+
+    private static Set<Mailbox.Kind> partnersOf(Mailbox.Kind kind) {
+        return switch (kind) {
+            case GROUP -> EnumSet.of(Mailbox.Kind.GROUP, Mailbox.Kind.HUB, Mailbox.Kind.LANE, Mailbox.Kind.SERVER);
+            case HUB, LANE -> EnumSet.of(Mailbox.Kind.GROUP);
+            case RAFT, SERVER -> EnumSet.of(kind);
+        };
+    }
+}
