@@ -6,6 +6,7 @@ import java.util.List;
  * What a replica knows of itself and its group.
  *
  * @param leader the leader's server, or 0 if none is known
+ * @param committedIndex the highest index that it has heard to be committed, whether or not it holds that entry
  * @param voters the committed voters
  * @param learners the members that do not vote yet
  * @param waitingFor while rejoining, the servers that it has yet to hear from
@@ -15,6 +16,7 @@ public record ReplicaStatus(
         int term,
         int leader,
         long appliedIndex,
+        long committedIndex,
         List<Integer> voters,
         List<Integer> learners,
         List<Integer> waitingFor) {

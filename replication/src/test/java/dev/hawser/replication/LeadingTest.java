@@ -163,6 +163,21 @@ class LeadingTest {
     }
 
     @Test
+    void commitsDoNotWaitForASuccessorThatIsBehind() {
+        var real = new Cluster(1, 3, 3, 1, ReplicationSettings.defaults()).start();
+        real.awaitCaughtUp(3);
+        real.network().drop(packet -> packet.to() == 3 && packet.message() instanceof Message.Append);
+        real.commit(100);
+        real.runMillis(200);
+
+        real.node(1).replica().handOver(3);
+        int before = real.committed();
+        real.node(1).propose(0, 20);
+
+        assertThat(real.await("the commit", () -> real.committed() > before)).isLessThan(20);
+    }
+
+    @Test
     void anAcknowledgementFromAnEarlierTermCountsForNothing() {
         cluster.node(1).replica().handOver(2);
         cluster.await("the handover", () -> cluster.node(2).ledger().isLeading());

@@ -22,6 +22,7 @@ final class Following {
     private final Runnable stop;
     private @Nullable Envelope lastOffer;
     private int lastOfferFrom;
+    private long leadersCommitIndex;
 
     Following(Context context, Raft raft, Election election, CheckpointReceiver receiver, Runnable stop) {
         this.context = context;
@@ -31,6 +32,10 @@ final class Following {
         this.stop = stop;
     }
 
+    long leadersCommitIndex() {
+        return leadersCommitIndex;
+    }
+
     void receive(int leader, Envelope envelope) {
         int term = envelope.term();
         if (term < raft.term()) {
@@ -38,6 +43,7 @@ final class Following {
             return;
         }
         if (envelope.message() instanceof Message.Append append) {
+            leadersCommitIndex = append.commitIndex();
             onAppend(leader, term, append);
         } else if (envelope.message() instanceof Message.Beat beat) {
             raft.append(leader, term, beat.committed(), beat.committed().index(), List.of());
@@ -47,6 +53,7 @@ final class Following {
         } else if (envelope.message() instanceof Message.Offer offer) {
             lastOffer = envelope;
             lastOfferFrom = leader;
+            leadersCommitIndex = offer.commitIndex();
             onOffer(leader, term, offer);
         }
         election.waitForLeader();

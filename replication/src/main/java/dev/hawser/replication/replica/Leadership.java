@@ -33,6 +33,8 @@ final class Leadership implements Raft.Sender {
     /** When the disk last made progress, or had nothing to do. */
     private long syncedAtMicros;
 
+    private long committedAtTick;
+    private long committedTwoTicksAgo;
     private boolean noticePlanned;
     private int successor;
     private boolean successorAsked;
@@ -58,7 +60,12 @@ final class Leadership implements Raft.Sender {
     }
 
     void handOver(int server) {
-        if (successor == 0 && isFitVoter(server) && server != context.self && !raft.isChangingMembers()) {
+        // Nothing is appended until the successor holds the whole log, so it must nearly do so already.
+        if (successor == 0
+                && isFitVoter(server)
+                && server != context.self
+                && follower(server).ackedIndex() >= committedTwoTicksAgo
+                && !raft.isChangingMembers()) {
             successor = server;
             successorAsked = false;
             handoverEndMicros = context.awakeMicros() + context.settings.electionTimeoutMicros();
@@ -122,6 +129,8 @@ final class Leadership implements Raft.Sender {
             return;
         }
         followers.values().forEach(Follower::tick);
+        committedTwoTicksAgo = committedAtTick;
+        committedAtTick = raft.commitIndex();
         if (context.awakeMicros() >= handoverEndMicros) {
             successor = 0;
         }

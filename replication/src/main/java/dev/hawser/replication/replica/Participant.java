@@ -186,6 +186,13 @@ final class Participant {
         Members members = applier.members();
         List<Integer> waitingFor = role == Role.REJOINING && leader == 0 ? election.silentVoters() : List.of();
         return new ReplicaStatus(
-                role, raft.term(), leader, applier.index(), members.voters(), members.learners(), waitingFor);
+                role,
+                raft.term(),
+                leader,
+                applier.index(),
+                Math.max(raft.commitIndex(), following.leadersCommitIndex()),
+                members.voters(),
+                members.learners(),
+                waitingFor);
     }
 }

@@ -226,7 +226,7 @@ final class RaftReplica implements Replica {
             return participant.status();
         }
         Role role = context.isStopped() ? Role.STOPPED : Role.REJOINING;
-        return new ReplicaStatus(role, context.log.state().term(), 0, 0, founders.voters(), List.of(), List.of());
+        return new ReplicaStatus(role, context.log.state().term(), 0, 0, 0, founders.voters(), List.of(), List.of());
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The control loop's handle on a replica that runs on another loop. */
 final class LocalReplica {
+
     final Loop loop;
 
     /** Whether this server was meant to lead the group when the replica started. */
@@ -21,7 +22,9 @@ final class LocalReplica {
     final Errand discarding = new Errand();
     private final int self;
     private final CompletableFuture<Steward> steward = new CompletableFuture<>();
+    private final Lateness lateness = new Lateness();
     private volatile @Nullable ReplicaStatus status;
+    private volatile boolean inStep;
 
     LocalReplica(Control control, ReplicaHost host, Tenant.Factory tenants, GroupEntry group, Loop loop) {
         this.loop = loop;
@@ -31,8 +34,13 @@ final class LocalReplica {
             Tenant tenant = tenants.create(group, loop);
             Replica replica = host.start(group.number(), group.founders(), !group.led(), loop, tenant.machine());
             tenant.start(replica);
-            steward.complete(new Steward(control, group.number(), loop, tenant, replica, latest -> status = latest));
+            steward.complete(new Steward(control, group.number(), loop, tenant, replica, this::onStatus));
         });
+    }
+
+    private void onStatus(ReplicaStatus latest) {
+        inStep = lateness.look(latest);
+        status = latest;
     }
 
     /** Runs the task on the replica's loop, where the replica has started by then. */
@@ -52,6 +60,11 @@ final class LocalReplica {
                 && (latest.role() == Role.LEADER || latest.role() == Role.FOLLOWER)
                 && latest.leader() != 0
                 && latest.voters().contains(self);
+    }
+
+    /** A new leader commits nothing until it has applied all before its term, so one that lags would stall its group. */
+    boolean isFitToLead() {
+        return inStep && isCaughtUpVoter();
     }
 
     boolean followsAnother() {

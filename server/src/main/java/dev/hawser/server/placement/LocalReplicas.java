@@ -74,20 +74,24 @@ public final class LocalReplicas {
 
     /** Returns the groups that this server could lead. */
     public List<Integer> fitToLead() {
+        return groupsWhere(LocalReplica::isFitToLead);
+    }
+
+    private List<Integer> groupsWhere(Predicate<LocalReplica> test) {
         return stopping
                 ? List.of()
                 : running.entrySet().stream()
-                        .filter(entry -> entry.getValue().isCaughtUpVoter())
+                        .filter(entry -> test.test(entry.getValue()))
                         .map(Map.Entry::getKey)
                         .toList();
     }
 
     /** Tells whether this server votes in every group that counts on it. */
     public boolean isCaughtUp(Layout layout) {
-        List<Integer> fit = fitToLead();
+        List<Integer> voting = groupsWhere(LocalReplica::isCaughtUpVoter);
         return layout.groups().stream()
                 .filter(group -> group.wanted().contains(control.self()) && !group.isMoving())
-                .allMatch(group -> fit.contains(group.number()));
+                .allMatch(group -> voting.contains(group.number()));
     }
 
     public void forceRejoin(int group) {

@@ -118,7 +118,7 @@ final class Steward {
         int preferred = entry.preferredLeader();
         if (stopping) {
             handOver(welcome.isEmpty() ? fit : welcome, URGENT_HAND_OVER_PAUSE_MICROS);
-        } else if (welcome.contains(preferred) && liveness.isSteady(preferred)) {
+        } else if (welcome.contains(preferred) && liveness.isProvenFor(preferred, group)) {
             handOver(List.of(preferred), HAND_OVER_PAUSE_MICROS);
         } else if (!active.contains(control.self())) {
             handOver(welcome, HAND_OVER_PAUSE_MICROS);

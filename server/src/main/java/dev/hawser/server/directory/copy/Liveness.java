@@ -2,6 +2,7 @@ package dev.hawser.server.directory.copy;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ToServer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -15,6 +16,9 @@ public final class Liveness {
     /** How long a server must have been up before work moves to it, so that one that keeps failing attracts none. */
     public static final long STEADY_MICROS = Micros.ofSeconds(5);
 
+    /** How long a replica must have kept up before it is handed a lead that is in good hands. */
+    private static final long PROVEN_MICROS = Micros.ofSeconds(2);
+
     private final LongSupplier monotonicMicros;
     private final long startMicros;
     private final Map<Integer, Heard> byServer = new ConcurrentHashMap<>();
@@ -24,7 +28,8 @@ public final class Liveness {
         startMicros = monotonicMicros.getAsLong();
     }
 
-    private record Heard(ToServer.Alive heartbeat, long atMicros, long upSinceMicros) {}
+    private record Heard(
+            ToServer.Alive heartbeat, long atMicros, long upSinceMicros, Map<Integer, Long> fitSinceMicrosByGroup) {}
 
     public boolean isUp(int server) {
         return ifUp(server) != null;
@@ -43,6 +48,16 @@ public final class Liveness {
         return heard != null && heard.heartbeat().fitToLead().contains(group);
     }
 
+    /** Tells whether the server is steady, and has been fit to lead the group for a while. */
+    public boolean isProvenFor(int server, int group) {
+        Heard heard = ifUp(server);
+        Long fitSinceMicros =
+                heard == null ? null : heard.fitSinceMicrosByGroup().get(group);
+        return fitSinceMicros != null
+                && monotonicMicros.getAsLong() - fitSinceMicros >= PROVEN_MICROS
+                && isSteady(server);
+    }
+
     /** Returns the number of the server's present run, or 0 if it is down. */
     public long runOf(int server) {
         Heard heard = ifUp(server);
@@ -59,7 +74,11 @@ public final class Liveness {
             // Nothing speaks against it, and the leaders of a cluster that has just started should spread at once.
             upSince = now - STEADY_MICROS;
         }
-        byServer.put(server, new Heard(heartbeat, now, upSince));
+        Map<Integer, Long> fitBefore = before == null ? Map.of() : before.fitSinceMicrosByGroup();
+        long newlyFitSince = now - startMicros < STEADY_MICROS ? upSince : now;
+        Map<Integer, Long> fitSince = new HashMap<>();
+        heartbeat.fitToLead().forEach(group -> fitSince.put(group, fitBefore.getOrDefault(group, newlyFitSince)));
+        byServer.put(server, new Heard(heartbeat, now, upSince, fitSince));
     }
 
     private @Nullable Heard ifUp(int server) {
