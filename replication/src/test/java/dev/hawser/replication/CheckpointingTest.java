@@ -72,6 +72,25 @@ class CheckpointingTest {
     }
 
     @Test
+    void aCheckpointIsFetchedAtAQuarterOfThePaceOfWritingOne() {
+        var slow = new ReplicationSettings(100_000, 450_000, 8 << 10, 512, 16 << 10, 100, 40 << 10);
+        var cluster = new Cluster(1, 3, 3, 1, slow).start();
+        cluster.commit(500);
+        cluster.runMillis(2_000);
+        List<Network.Packet> packets = cluster.network().watch();
+        cluster.node(3).restartWith(new MemoryDisk());
+
+        long millis =
+                cluster.await("the checkpoint", () -> cluster.node(3).ledger().installs() == 1);
+
+        long pieces = packets.stream()
+                .filter(packet -> packet.message() instanceof Message.Piece)
+                .count();
+        assertThat(pieces).isGreaterThan(4);
+        assertThat(millis).as("512 bytes every 50 ms").isBetween(49 * (pieces - 1), 50 * pieces + 200);
+    }
+
+    @Test
     void aLeaderWhoseCheckpointHasRottedWritesAnotherForItsFollower() {
         var cluster = Cluster.of(3);
         cluster.commit(500);

@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointFiles;
 import dev.hawser.replication.checkpoint.Download;
@@ -12,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the checkpoint that a leader offers. It asks for more only as pieces reach the disk, which paces the leader. */
+/** Fetches the checkpoint that a leader offers. It asks for more only as pieces reach the disk, and no faster than a quarter of the pace at which checkpoints are written, as they share the leader's network with its commits. */
 final class CheckpointReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointReceiver.class);
-    private static final int WINDOW_PIECES = 8;
+    private static final int WINDOW_PIECES = 2;
+    private static final int PACE_DIVISOR = 4;
+
+    /** A large checkpoint comes faster, or the leader would have to replace it before it had arrived. */
+    private static final int MAX_PACED_SECONDS = 10;
+
     private static final int MAX_RETRIES = 20;
 
     private final Context context;
@@ -34,6 +40,8 @@ final class CheckpointReceiver {
         long nextOffset;
         int piecesBeingWritten;
         long progressAtMicros;
+        long nextFetchMicros = Long.MIN_VALUE;
+        boolean resting;
         int retries;
 
         Transfer(int source, Message.Offer offer, Download download) {
@@ -113,6 +121,9 @@ final class CheckpointReceiver {
         current.retries = 0;
         while (current.nextOffset < current.sizeBytes
                 && current.awaitedOffsets.size() + current.piecesBeingWritten < WINDOW_PIECES) {
+            if (!takeTurnToFetch(current)) {
+                return;
+            }
             current.awaitedOffsets.add(current.nextOffset);
             fetch(current, current.nextOffset);
             current.nextOffset += context.settings.entryBytes();
@@ -120,6 +131,30 @@ final class CheckpointReceiver {
         if (current.awaitedOffsets.isEmpty() && current.piecesBeingWritten == 0) {
             restore(current);
         }
+    }
+
+    /** Tells whether the pace allows another piece now. If not, the transfer advances when it does. */
+    private boolean takeTurnToFetch(Transfer current) {
+        long now = context.loop.nowMicros();
+        if (now >= current.nextFetchMicros) {
+            long bytesPerSecond = Math.max(
+                    1 + context.settings.checkpointBytesPerSecond() / PACE_DIVISOR,
+                    current.sizeBytes / MAX_PACED_SECONDS);
+            current.nextFetchMicros = now + Micros.ofSeconds(1) * context.settings.entryBytes() / bytesPerSecond;
+            return true;
+        }
+        if (!current.resting) {
+            current.resting = true;
+            context.loop.schedule(
+                    current.nextFetchMicros - now,
+                    () -> context.step(() -> {
+                        current.resting = false;
+                        if (current.equals(transfer)) {
+                            advance(current);
+                        }
+                    }));
+        }
+        return false;
     }
 
     private void fetch(Transfer current, long offset) {
