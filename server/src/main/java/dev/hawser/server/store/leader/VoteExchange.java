@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * each group reaches the same decision from the same durable votes, and keeps asking until it has them.
  */
 final class VoteExchange {
-    private static final long RELAY_AFTER_MICROS = Micros.ofMillis(15);
+
     private static final long ASK_PERIOD_MICROS = Micros.ofMillis(100);
     private static final long PARKED_ASK_PERIOD_MICROS = Micros.ofMillis(500);
     private static final int MAX_TALLIES = 200_000;
@@ -37,6 +37,7 @@ final class VoteExchange {
     private final Batcher batcher;
     private final Stamps stamps;
     private final long leadingSinceMicros;
+    private final VoteDelays delays = new VoteDelays();
     private final Map<AttemptId, Tally> tallies = new LinkedHashMap<>();
 
     VoteExchange(GroupContext context, GroupState state, Batcher batcher, Stamps stamps) {
@@ -73,6 +74,10 @@ final class VoteExchange {
     }
 
     void onBallot(ToGroup.Ballot ballot) {
+        Tally tally = tallies.get(ballot.attempt());
+        if (tally != null && !ballot.asking() && !tally.yeses().contains(ballot.group())) {
+            delays.onVote(ballot.group(), context.nowMicros() - tally.startedAtMicros);
+        }
         take(ballot, answer -> context.sendToGroup(ballot.group(), answer));
     }
 
@@ -135,18 +140,32 @@ final class VoteExchange {
     }
 
     private void chase(Prepared prepared, Tally tally, long now) {
-        if (tally.spares != null && now - tally.startedAtMicros >= RELAY_AFTER_MICROS) {
+        long patienceMicros = votePatienceMicros(prepared, tally);
+        if (tally.spares != null && now - tally.startedAtMicros >= patienceMicros) {
             tally.spares.relay(context, prepared.groups(), tally.yeses());
             tally.spares = null;
             ask(prepared, tally);
         }
-        if (now - tally.askedAtMicros >= (prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : ASK_PERIOD_MICROS)) {
+        long askPeriodMicros =
+                prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : Math.max(ASK_PERIOD_MICROS, patienceMicros);
+        if (now - tally.askedAtMicros >= askPeriodMicros) {
             ask(prepared, tally);
         }
         if (!prepared.isParked() && !tally.parking && isOverdue(prepared, tally, now)) {
             tally.parking = true;
             batcher.log(new Command.Park(prepared.id()), unused -> {});
         }
+    }
+
+    /** Returns the least patience with any group whose vote is missing. */
+    private long votePatienceMicros(Prepared prepared, Tally tally) {
+        long least = PARKED_ASK_PERIOD_MICROS;
+        for (int group : prepared.groups()) {
+            if (group != context.group() && !tally.yeses().contains(group)) {
+                least = Math.min(least, delays.patienceMicros(group));
+            }
+        }
+        return least;
     }
 
     /**
