@@ -360,6 +360,21 @@ class FramesTest {
         assertThat(watcher.sections).containsExactly(NET_CHANGE);
     }
 
+    @Test
+    void aFeedThatStartsAfreshCopiesOnlyWhatSessionsStillHold() {
+        scene.process(scene.gate).disconnect();
+        ScriptedProcess watcher = scene.process(yard);
+        commitUnheard(set("missed", 1));
+        scene.first.forgetFeed();
+        scene.first.take(ToGroup.AskCopy.class);
+        scene.runMillis(500);
+
+        assertThat(watcher.counters(yard)).containsKey("missed");
+        assertThat(scene.first.take(ToGroup.AskCopy.class))
+                .extracting(ToGroup.AskCopy::share)
+                .containsOnly(yard.id());
+    }
+
     private void commitUnheard(Change change) {
         scene.network = message -> List.of();
         scene.first.commit(yard, change);

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /** The hub's place in one group's feed: it keeps the feed coming, and has what was lost sent again. */
 final class FeedCursor {
-    private static final int ACKNOWLEDGE_BYTES = 1 << 20;
+    private static final int ACKNOWLEDGE_BYTES = 256 << 10;
     private static final int FIRST_STALL_TICKS = 3;
     private static final int MAX_STALL_TICKS = 24;
 

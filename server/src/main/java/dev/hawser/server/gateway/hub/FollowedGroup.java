@@ -31,6 +31,7 @@ final class FollowedGroup {
     private final FeedCursor cursor;
     private final Copier copier;
     private final TailPolicy policy;
+    private final Predicate<ShareTap> forget;
     private final Map<Integer, HeldShare> shares = new LinkedHashMap<>();
 
     /** The shares that have entries above their closed times. */
@@ -40,8 +41,15 @@ final class FollowedGroup {
     private ClosedTimes closed = ClosedTimes.NONE;
     private long ticks;
 
+    /** The predicate takes a tap out of lanes' reach unless one holds it, and tells whether it did. */
     FollowedGroup(
-            GatewaySettings settings, Loop loop, GroupProgress progress, Folder folder, Consumer<ToGroup> leader) {
+            GatewaySettings settings,
+            Loop loop,
+            GroupProgress progress,
+            Folder folder,
+            Consumer<ToGroup> leader,
+            Predicate<ShareTap> forget) {
+        this.forget = forget;
         this.settings = settings;
         this.progress = progress;
         this.folder = folder;
@@ -83,8 +91,14 @@ final class FollowedGroup {
     void take(FeedStart start) {
         if (isInUse() && cursor.startsAt(start.index())) {
             unclosed.clear();
-            List.copyOf(shares.values()).forEach(share -> load(share.tap()));
+            for (HeldShare share : List.copyOf(shares.values())) {
+                // A gateway that was cut off has lost its sessions, and would copy all their shares for nobody.
+                if (!dropIfUnheld(share)) {
+                    load(share.tap());
+                }
+            }
             close(start.closed());
+            stopIfUnused();
         }
     }
 
@@ -147,9 +161,8 @@ final class FollowedGroup {
      * Does the periodic work.
      *
      * @param limitBytes the size at which a tail is cut however young it is
-     * @param forget takes a tap out of lanes' reach unless one has just taken hold of it, and tells whether it did
      */
-    void tick(int limitBytes, Predicate<ShareTap> forget) {
+    void tick(int limitBytes) {
         ticks++;
         policy.tick(closed.lowest());
         if (!isInUse()) {
@@ -160,7 +173,11 @@ final class FollowedGroup {
         List<HeldShare> due = shares.values().stream()
                 .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > limitBytes)
                 .toList();
-        due.forEach(share -> sweep(share, limitBytes, forget));
+        due.forEach(share -> sweep(share, limitBytes));
+        stopIfUnused();
+    }
+
+    private void stopIfUnused() {
         if (!isInUse()) {
             cursor.stop();
             unclosed.clear();
@@ -169,19 +186,28 @@ final class FollowedGroup {
         }
     }
 
-    private void sweep(HeldShare share, int limitBytes, Predicate<ShareTap> forget) {
+    private void sweep(HeldShare share, int limitBytes) {
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = Hub.TICK_MICROS * SWEEP_TICKS * share.idleSweeps;
-        if (idleMicros > settings.idleShareMicros() && forget.test(share.tap())) {
-            shares.remove(share.tap().share());
-            share.discard();
-        } else if (share.isLive()) {
+        if (idleMicros > settings.idleShareMicros() && dropIfUnheld(share)) {
+            return;
+        }
+        if (share.isLive()) {
             long deletesThrough = closed.lowest() - settings.deleteRetentionMicros();
             folder.fold(share, policy.foldThrough(share.tail(), limitBytes), deletesThrough);
         } else if (isOverfull(share)) {
             // The copy is so late that a newer one is cheaper than the entries that it would need.
             load(share.tap());
         }
+    }
+
+    private boolean dropIfUnheld(HeldShare share) {
+        if (!forget.test(share.tap())) {
+            return false;
+        }
+        shares.remove(share.tap().share());
+        share.discard();
+        return true;
     }
 
     private static boolean isOverfull(HeldShare share) {

@@ -182,7 +182,7 @@ public final class Hub {
         for (FollowedGroup group : groups.values()) {
             group.progress().tick();
             anyAnswers |= group.progress().silenceMicros() < CUT_OFF_MICROS;
-            group.tick(tailLimitBytes, this::forgetIfUnheld);
+            group.tick(tailLimitBytes);
             if (group.isInUse() || !inTouch || ticks % UNUSED_GROUP_TICKS == 0) {
                 askLatest(group);
             }
@@ -212,7 +212,7 @@ public final class Hub {
         FollowedGroup group = groups.get(number);
         if (group == null) {
             Consumer<ToGroup> leader = message -> leaders.send(courier, number, message);
-            group = new FollowedGroup(settings, loop, progress(number), folder, leader);
+            group = new FollowedGroup(settings, loop, progress(number), folder, leader, this::forgetIfUnheld);
             groups.put(number, group);
         }
         return group;

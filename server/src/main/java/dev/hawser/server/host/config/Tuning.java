@@ -15,6 +15,11 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
      */
     private static final int HEAP_PER_TAIL_BYTE = 32;
 
+    /** For each replica. A hub that is within the tail resumes, where one that is not must copy all its shares again. */
+    private static final int HEAP_PER_FEED_BYTE = 128;
+
+    private static final int MAX_FEED_TAIL_BYTES = 128 << 20;
+
     static Tuning from(Settings settings, int maxConnections) {
         StoreSettings store = StoreSettings.DEFAULT;
         GatewaySettings gateway = GatewaySettings.DEFAULT;
@@ -32,12 +37,17 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         deletesMicros,
                         store.parkAfterMicros(),
                         store.hotGapMicros(),
-                        store.feedTailBytes(),
+                        feedTailBytes(store.feedTailBytes()),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
                         .withTailBudget(Runtime.getRuntime().maxMemory() / HEAP_PER_TAIL_BYTE)
                         .withRetentions(deletesMicros, gateway.idleShareMicros())
                         .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));
+    }
+
+    private static int feedTailBytes(int leastBytes) {
+        long affordable = Runtime.getRuntime().maxMemory() / HEAP_PER_FEED_BYTE;
+        return (int) Math.max(leastBytes, Math.min(affordable, MAX_FEED_TAIL_BYTES));
     }
 
     private static long retention(Settings settings, String key, long defaultMicros) {

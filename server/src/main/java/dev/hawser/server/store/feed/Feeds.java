@@ -12,7 +12,9 @@ import java.util.Map;
 
 /** Sends the feed to the hubs that follow this group. A hub costs two numbers here, however far behind it is. */
 public final class Feeds {
-    private static final int WINDOW_BYTES = 8 << 20;
+    /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
+    private static final int WINDOW_BYTES = 1 << 20;
+
     private static final long LAPSE_MICROS = Micros.ofSeconds(2);
 
     private final GroupContext context;

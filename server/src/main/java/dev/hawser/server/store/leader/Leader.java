@@ -92,6 +92,7 @@ public final class Leader {
     public void stop() {
         stopped = true;
         batcher.stop();
+        copies.stop();
         onStop.forEach(Runnable::run);
     }
 
@@ -146,6 +147,7 @@ public final class Leader {
 
     public void onApplied(Applier.Result result) {
         feeds.onApplied();
+        copies.onFed(result.step().entries().length);
         batcher.onApplied(result.votes());
         latestTimes.onApplied(result.step().closed().lowest());
         recheck();
@@ -212,7 +214,7 @@ public final class Leader {
         announce();
         turns.dropLapsed();
         feeds.dropLapsed();
-        copies.dropLapsed();
+        copies.tick();
         recheck();
         if (context.nowMicros() - forgotAtMicros >= IDLE_TICK_MICROS) {
             forget();
