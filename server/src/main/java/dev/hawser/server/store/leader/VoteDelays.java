@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Tells a vote that is stuck from one that is as late as all the others of its group.
+ * Tells a vote that is stuck from one that is as late as the others of its group, much as TCP times its resends.
  *
  * <p>Chasing a vote takes several messages, where the vote took one. If every late vote were chased, a group that is
  * working off a backlog would get several times the messages, and so stay late.
@@ -13,20 +13,29 @@ import java.util.Map;
 final class VoteDelays {
     private static final long LEAST_PATIENCE_MICROS = Micros.ofMillis(15);
     private static final long MOST_PATIENCE_MICROS = Micros.ofMillis(250);
-    private static final int SMOOTHING = 8;
 
-    private final Map<Integer, Long> usualMicrosByGroup = new HashMap<>();
+    /** Votes come a batch at a time, each batch's with much the same delay, so the memory must span several. */
+    private static final int SMOOTHING = 64;
+
+    private final Map<Integer, Usual> byGroup = new HashMap<>();
+
+    private static final class Usual {
+        long meanMicros;
+        long deviationMicros;
+    }
 
     /** Notes that a group's vote has come by the direct way, so long after this group began to wait. */
     void onVote(int group, long waitedMicros) {
-        long usualMicros = usualMicrosByGroup.getOrDefault(group, 0L);
-        usualMicrosByGroup.put(
-                group, usualMicros + (Math.min(waitedMicros, MOST_PATIENCE_MICROS) - usualMicros) / SMOOTHING);
+        Usual usual = byGroup.computeIfAbsent(group, unused -> new Usual());
+        long errorMicros = Math.min(waitedMicros, MOST_PATIENCE_MICROS) - usual.meanMicros;
+        usual.meanMicros += errorMicros / SMOOTHING;
+        usual.deviationMicros += (Math.abs(errorMicros) - usual.deviationMicros) / SMOOTHING;
     }
 
     /** Returns how long a group's vote may take before it is chased. */
     long patienceMicros(int group) {
-        long usualMicros = usualMicrosByGroup.getOrDefault(group, 0L);
-        return Math.max(LEAST_PATIENCE_MICROS, Math.min(3 * usualMicros, MOST_PATIENCE_MICROS));
+        Usual usual = byGroup.get(group);
+        long likelyMicros = usual == null ? 0 : 2 * usual.meanMicros + 4 * usual.deviationMicros;
+        return Math.max(LEAST_PATIENCE_MICROS, Math.min(likelyMicros, MOST_PATIENCE_MICROS));
     }
 }

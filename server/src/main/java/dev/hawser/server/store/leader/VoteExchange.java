@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * each group reaches the same decision from the same durable votes, and keeps asking until it has them.
  */
 final class VoteExchange {
-
     private static final long ASK_PERIOD_MICROS = Micros.ofMillis(100);
     private static final long PARKED_ASK_PERIOD_MICROS = Micros.ofMillis(500);
     private static final int MAX_TALLIES = 200_000;
