@@ -65,10 +65,12 @@ class ParkingTest {
         story.startAppending(sender, lists);
         story.passMillis(10);
 
-        story.cluster.jumpClock(story.gateway().process(), Micros.ofSeconds(3));
-        // This carries the gateway's time to the leader.
+        // The time goes from one leader to the gateway, and from there to the other leader, with these commits.
+        story.cluster.jumpClock(story.leaderOf("share1").process(), Micros.ofSeconds(3));
+        story.startAppending(sender, story.newLists(List.of("share1")));
+        story.passMillis(10);
         story.startAppending(bystander, story.newLists(List.of("share0")));
-        story.passMillis(80);
+        story.passMillis(50);
 
         assertThat(story.length(bystander, lists.get(0))).isZero();
         mend.run();
