@@ -21,6 +21,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
 | [twins](twins.md) | How is a second server with one id told from a restart? |
+| [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
 | [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
 | [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |

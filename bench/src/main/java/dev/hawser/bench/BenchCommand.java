@@ -113,7 +113,7 @@ public final class BenchCommand implements Callable<Integer> {
         var log = new ProgressLog(out, warmupSeconds);
         if (remote.addresses == null) {
             log.onNews("Starting a local cluster");
-            var heaps = new WarmHeaps(plan.workload(), local.processes());
+            var heaps = new WarmHeaps(plan, local.processes());
             var settings = new PartSettings(remote.index(), seed, jvms, heaps.forDrivers(jvmOptions));
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(

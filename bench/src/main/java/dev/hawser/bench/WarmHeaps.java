@@ -1,6 +1,7 @@
 package dev.hawser.bench;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.workload.Workload;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Jdk;
@@ -10,11 +11,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * JVM options for a large run on one machine: heaps of a fixed size, in huge pages that are touched beforehand. With
+ * JVM options for a measured run on one machine: heaps of a fixed size, in huge pages that are touched beforehand. With
  * heaps that grow, the page faults of so many JVMs starve the run. See {@code journal/collector.md}.
  */
 final class WarmHeaps {
     private static final int LEAST_CONTAINERS = 100_000;
+
+    /** A small run with a shorter warm-up is a trial, which is not worth the memory or the slower start. */
+    private static final int LEAST_WARMUP_SECONDS = 10;
+
     private static final int SERVER_BASE_MIB = 2048;
     private static final int SERVER_KIB_PER_CONTAINER = 6;
 
@@ -22,13 +27,16 @@ final class WarmHeaps {
     private final boolean suitable;
     private final List<String> options;
 
-    WarmHeaps(Workload workload, int servers) {
+    WarmHeaps(Plan plan, int servers) {
+        Workload workload = plan.workload();
         serverMib = SERVER_BASE_MIB + (long) workload.containers() * SERVER_KIB_PER_CONTAINER / 1024;
         long copies = IntStream.range(0, workload.processes())
                 .mapToLong(process -> workload.sharesOf(process).size())
                 .sum();
         long neededMib = servers * serverMib + copies * workload.heapMibPerShare();
-        suitable = workload.containers() >= LEAST_CONTAINERS && neededMib <= machineMib() * 3 / 4;
+        boolean measuresSpeed =
+                workload.containers() >= LEAST_CONTAINERS || plan.warmupSeconds() >= LEAST_WARMUP_SECONDS;
+        suitable = measuresSpeed && neededMib <= machineMib() * 3 / 4;
         options = suitable ? Jdk.newest().warmHeapOptions() : List.of();
     }
 

@@ -57,6 +57,9 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 public final class Server {
+    /** The name of the loop that writes the log, and sends the acknowledgements that wait for it. */
+    public static final String LOG_LOOP = "disk-log";
+
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long TICK_MICROS = Micros.ofMillis(100);
     private static final long STOP_STEP_PATIENCE_MICROS = Micros.ofSeconds(5);
@@ -295,7 +298,7 @@ public final class Server {
     }
 
     private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {
-        Loop log = world.loop("disk-log");
+        Loop log = world.loop(LOG_LOOP);
         Loop checkpoints = world.loop("disk-checkpoints");
         return Replication.open(world.disk(), world.mesh(), log, checkpoints, settings.replication(), failure -> {
             LOG.error("The disk has failed, so this server's replicas have stopped. Mend it, and restart", failure);

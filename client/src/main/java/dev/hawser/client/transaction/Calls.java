@@ -17,6 +17,9 @@ import dev.hawser.kernel.wire.ToProcess;
  * <p>Only a new session and the {@link Sweeper} look at every call in progress.
  */
 public final class Calls {
+    private static final long NEAR_TURN_MICROS = 800;
+    private static final long QUICK_BODY_MICROS = 200;
+
     final Door door = new Door();
 
     private final Loop loop;
@@ -137,6 +140,8 @@ public final class Calls {
     }
 
     public void onTurnGranted(ToProcess.TurnGranted granted) {
+        // Others wait for this turn, so the loop polls for its grant, and then for the end of its body.
+        loop.stayAwake(granted.isOnlyNear() ? NEAR_TURN_MICROS : QUICK_BODY_MICROS);
         Call call = stages.find(granted.id());
         if (call != null
                 && call.stage == Stage.AWAITING_TURN

@@ -23,6 +23,7 @@ final class Following {
     private @Nullable Envelope lastOffer;
     private int lastOfferFrom;
     private long leadersCommitIndex;
+    private long expectsUrgentUntilMicros = Long.MIN_VALUE;
 
     Following(Context context, Raft raft, Election election, CheckpointReceiver receiver, Runnable stop) {
         this.context = context;
@@ -67,6 +68,9 @@ final class Following {
     }
 
     private void onAppend(int leader, int term, Message.Append append) {
+        if (append.urgent()) {
+            awaitNextUrgent();
+        }
         List<Entry> entries = append.entries();
         long overlap = Math.min(raft.commitIndex() - append.previous().index(), entries.size());
         if (stopsAt(overlap > 0 ? entries.get((int) overlap - 1).position() : append.previous())) {
@@ -86,6 +90,15 @@ final class Following {
             }
             context.sendWhenSynced(leader, new Message.Ack(append.sequence(), matched));
         }
+    }
+
+    /** Polls for the next urgent entry, unless they come too far apart for that to pay. */
+    private void awaitNextUrgent() {
+        long now = context.loop.nowMicros();
+        if (now < expectsUrgentUntilMicros) {
+            context.stayAwake();
+        }
+        expectsUrgentUntilMicros = now + Context.AWAKE_MICROS;
     }
 
     private void onOffer(int leader, int term, Message.Offer offer) {

@@ -36,6 +36,7 @@ final class Leadership implements Raft.Sender {
     private long committedAtTick;
     private long committedTwoTicksAgo;
     private boolean noticePlanned;
+    private boolean lastIsUrgent;
     private int successor;
     private boolean successorAsked;
     private long handoverEndMicros;
@@ -55,8 +56,12 @@ final class Leadership implements Raft.Sender {
         ended = true;
     }
 
-    void propose(byte[] command) {
+    void propose(byte[] command, boolean urgent) {
         proposals.add(command);
+        lastIsUrgent = urgent;
+        if (urgent) {
+            context.stayAwake();
+        }
     }
 
     void handOver(int server) {
@@ -169,7 +174,7 @@ final class Leadership implements Raft.Sender {
 
     @Override
     public void sendEntries(int to, Message.Append append) {
-        follower(to).send(append);
+        follower(to).send(lastIsUrgent ? append.madeUrgent() : append);
     }
 
     @Override

@@ -73,6 +73,10 @@ public final class WriteAheadLog {
         postFlush();
     }
 
+    void stayAwake(long micros) {
+        loop.stayAwake(micros);
+    }
+
     /** See {@link Segments#release}. It takes effect after the records that were submitted before. */
     void release(int group, long index, long allowanceBytes) {
         submit(null, () -> {
@@ -125,6 +129,10 @@ public final class WriteAheadLog {
                 tasks.add(write.whenSynced());
             }
         }
+    }
+
+    /** Only now is the next flush posted, so that it comes after whatever the tasks have posted to send their messages. */
+    private synchronized void endFlush() {
         flushPosted = false;
         postFlush();
     }
@@ -133,16 +141,21 @@ public final class WriteAheadLog {
         List<LogRecord> records = new ArrayList<>();
         List<Runnable> tasks = new ArrayList<>();
         takeBatch(records, tasks);
-        if (closed) {
-            return;
-        }
-        guarded.attempt(disk -> {
-            if (!records.isEmpty()) {
-                writeFlush(disk, records);
-                planSeal();
+        try {
+            if (!closed) {
+                guarded.attempt(disk -> writeAndRun(disk, records, tasks));
             }
-            tasks.forEach(Runnable::run);
-        });
+        } finally {
+            endFlush();
+        }
+    }
+
+    private void writeAndRun(Disk disk, List<LogRecord> records, List<Runnable> tasks) throws IOException {
+        if (!records.isEmpty()) {
+            writeFlush(disk, records);
+            planSeal();
+        }
+        tasks.forEach(Runnable::run);
     }
 
     /** Follows the last flush of a burst with an empty one, or damage to it would pass for a torn tail. */

@@ -6,6 +6,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.server.Server;
 import dev.hawser.server.World;
 import dev.hawser.server.admin.Usage;
 import dev.hawser.server.host.config.ServerConfig;
@@ -50,6 +51,8 @@ final class RealWorld implements World, AutoCloseable {
         NettyLoop loop = newLoop(name);
         if (!name.startsWith(BLOCKING_PREFIX)) {
             mesh.addLoop(loop);
+        } else if (name.equals(Server.LOG_LOOP)) {
+            mesh.addLogLoop(loop);
         }
         return loop;
     }

@@ -42,6 +42,20 @@ class TurnTakingTest {
     }
 
     @Test
+    void aTurnThatIsNearIsAnnouncedOnlyIfNoOtherGroupHoldsItUpAndGrantsNothing() {
+        TxId id = ask(process, 0, yard, berth);
+        near(scene.first, id);
+        assertThat(process.take(TurnGranted.class)).isEmpty();
+
+        ready(scene.second, id, 0);
+        near(scene.first, id);
+        assertThat(process.take(TurnGranted.class)).containsExactly(TurnGranted.near(id));
+
+        ready(scene.first, id, 0);
+        assertThat(process.takeOne(TurnGranted.class).isOnlyNear()).isFalse();
+    }
+
+    @Test
     void theGrantWaitsForEveryGroupAndForTheView() {
         TxId id = ask(process, 0, yard, berth);
         ready(scene.first, id, 0);
@@ -152,6 +166,10 @@ class TurnTakingTest {
                 .toList();
         asker.say(new ToGateway.AskTurn(id, 1, 0, LEASE_MICROS, "test", claims));
         return id;
+    }
+
+    private static void near(ScriptedLeader leader, TxId id) {
+        leader.tell(new ToLane.TurnNear(id, leader.group));
     }
 
     private static void ready(ScriptedLeader leader, TxId id, long time) {

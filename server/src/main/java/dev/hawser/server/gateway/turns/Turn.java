@@ -26,6 +26,9 @@ final class Turn {
     /** Others wait while a ready turn waits for its frame, which a stuck view or a slow link can hold up for good. */
     private static final long FRAME_PATIENCE_MICROS = Micros.ofSeconds(1);
 
+    /** A turn that is near has been taken and its verdict has come within this long, if polling is to be of use. */
+    private static final long NEAR_MICROS = 1_000;
+
     private static final Timer NO_TIMER = () -> {};
 
     final TurnTaker taker;
@@ -73,6 +76,16 @@ final class Turn {
             taker.readerTurnBegan();
         }
         askAll();
+    }
+
+    /** Uses the time before the turn to wake the threads that have a part in it. */
+    void prepare(int group) {
+        if (notReady.size() == 1 && notReady.contains(group)) {
+            routes.loop().stayAwake(NEAR_MICROS);
+            routes.hub().stayAwake(NEAR_MICROS);
+
+            taker.caller.send(TurnGranted.near(id));
+        }
     }
 
     void ready(int group, long time) {

@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.ToLane.TurnNear;
 import dev.hawser.server.peers.ToLane.TurnReady;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -121,6 +122,13 @@ public final class Turns {
         Turn turn = turns.get(ready.id());
         if (turn != null && turn.request == ready.request()) {
             turn.ready(ready.group(), ready.time());
+        }
+    }
+
+    public void take(TurnNear near) {
+        Turn turn = turns.get(near.id());
+        if (turn != null) {
+            turn.prepare(near.group());
         }
     }
 

@@ -70,6 +70,13 @@ public final class NettyMesh implements Mesh {
         senders.put(loop, new Sender(this, loop));
     }
 
+    /** Lets the log's loop send votes and acknowledgements without a handoff. It receives nothing, so it may block. */
+    public void addLogLoop(NettyLoop loop) {
+        var sender = new Sender(this, loop);
+        senders.put(loop, sender);
+        standby.serveLog(loop, sender);
+    }
+
     @Override
     public int self() {
         return self;

@@ -9,6 +9,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps open the connections that a change of leader will need.
@@ -22,7 +23,10 @@ final class Standby {
     private static final long PERIOD_MICROS = Micros.ofSeconds(1);
     private static final int ENTRY_BYTES = 2 * Integer.BYTES;
 
+    private record Log(NettyLoop loop, Sender sender) {}
+
     private final NettyMesh mesh;
+    private volatile @Nullable Log log;
 
     Standby(NettyMesh mesh) {
         this.mesh = mesh;
@@ -30,6 +34,10 @@ final class Standby {
 
     void start(NettyLoop firstLoop) {
         firstLoop.execute(() -> firstLoop.every(PERIOD_MICROS, this::tellOfMailboxes));
+    }
+
+    void serveLog(NettyLoop loop, Sender sender) {
+        log = new Log(loop, sender);
     }
 
     private void tellOfMailboxes() {
@@ -45,16 +53,26 @@ final class Standby {
     void onMailboxes(int server, byte[] list) {
         ByteReader.require(list.length % ENTRY_BYTES == 0, "a list of mailboxes is cut short");
         kindsNeededByLoop().forEach((ownLoop, needed) -> {
-            Map<Integer, Integer> loopsByTag = new TreeMap<>();
-            for (var in = ByteBuffer.wrap(list); in.hasRemaining(); ) {
-                int tag = in.getInt();
-                int loopIndex = in.getInt();
-                if (needed.contains(Tags.kindOf(tag))) {
-                    loopsByTag.put(tag, loopIndex);
-                }
-            }
-            mesh.loops().get(ownLoop).execute(() -> mesh.senderOf(ownLoop).keepOpen(server, loopsByTag));
+            Map<Integer, Integer> partners = loopsByTag(list, needed);
+            mesh.loops().get(ownLoop).execute(() -> mesh.senderOf(ownLoop).keepOpen(server, partners));
         });
+        Log own = log;
+        if (own != null) {
+            Map<Integer, Integer> replicas = loopsByTag(list, EnumSet.of(Mailbox.Kind.RAFT));
+            own.loop().execute(() -> own.sender().keepOpen(server, replicas));
+        }
+    }
+
+    private static Map<Integer, Integer> loopsByTag(byte[] list, Set<Mailbox.Kind> kinds) {
+        Map<Integer, Integer> loopsByTag = new TreeMap<>();
+        for (var in = ByteBuffer.wrap(list); in.hasRemaining(); ) {
+            int tag = in.getInt();
+            int loopIndex = in.getInt();
+            if (kinds.contains(Tags.kindOf(tag))) {
+                loopsByTag.put(tag, loopIndex);
+            }
+        }
+        return loopsByTag;
     }
 
     private Map<Integer, Set<Mailbox.Kind>> kindsNeededByLoop() {
@@ -63,11 +81,6 @@ final class Standby {
             Mailbox.Kind kind = Tags.kindOf(tag);
             needed.computeIfAbsent(loopIndex, unused -> EnumSet.noneOf(Mailbox.Kind.class))
                     .addAll(partnersOf(kind));
-            if (kind == Mailbox.Kind.RAFT) {
-                // The log's loop has no sockets, so votes and acknowledgements leave from the first.
-                needed.computeIfAbsent(0, unused -> EnumSet.noneOf(Mailbox.Kind.class))
-                        .add(kind);
-            }
         });
         return needed;
     }

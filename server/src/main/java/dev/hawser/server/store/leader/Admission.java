@@ -149,8 +149,7 @@ final class Admission {
                 return;
             }
             awaited = turns.isAwaited(request.id.id());
-            // From here on, the attempt's place in the log protects it as its turn did.
-            turns.leave(request.id.id(), Integer.MAX_VALUE);
+            turns.handOn(request.id.id());
         }
         var command = new Command.Validate(request.groups, request.attempt, mayWait(request), request.othersProposal);
         if (awaited) {

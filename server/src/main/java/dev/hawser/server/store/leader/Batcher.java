@@ -225,9 +225,13 @@ final class Batcher {
             }
         }
         hurried = !queued.isEmpty();
-        overtaking = false;
         inFlight.add(new Flight(batch, items, context.nowMicros()));
-        replica.propose(out.toArray());
+        if (overtaking) {
+            replica.proposeUrgently(out.toArray());
+        } else {
+            replica.propose(out.toArray());
+        }
+        overtaking = false;
         catchUp();
     }
 }

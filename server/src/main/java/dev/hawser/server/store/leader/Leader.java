@@ -35,6 +35,9 @@ public final class Leader {
     private static final long HOT_HALF_LIFE_MICROS = Micros.ofSeconds(5);
     private static final int MAX_FENCING = 1_024;
 
+    /** Only in handoffs this short does the waking of threads count for enough to be worth a notice to the next holder. */
+    private static final long BRISK_HANDOFF_MICROS = Micros.ofMillis(2);
+
     private record FenceRequest(Mailbox lane, TxId id) {}
 
     private final GroupContext context;
@@ -238,6 +241,19 @@ public final class Leader {
     }
 
     private final class TurnsHost implements Turns.Host {
+        private long briskUntilMicros = Long.MIN_VALUE;
+        private boolean brisk;
+
+        @Override
+        public void onNear(Mailbox lane, TxId id) {
+            if (brisk) {
+                // Posted twice, so that it leaves after the attempt's batch, which is posted next.
+                Loop loop = context.loop();
+                var near = new ToLane.TurnNear(id, context.group());
+                loop.execute(() -> loop.execute(() -> context.courier().send(lane, near)));
+            }
+        }
+
         @Override
         public long nowMicros() {
             return context.nowMicros();
@@ -257,6 +273,8 @@ public final class Leader {
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
             if (turns.isAwaited(request.id())) {
                 context.courier().favour(lane.server());
+                brisk = nowMicros() < briskUntilMicros;
+                briskUntilMicros = nowMicros() + BRISK_HANDOFF_MICROS;
             }
             for (ToLane.HotKey hint : hotKeys.onGrant(request, nowMicros())) {
                 context.courier().favour(lane.server());

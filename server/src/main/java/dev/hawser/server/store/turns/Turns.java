@@ -51,6 +51,9 @@ public final class Turns {
 
         /** Hears that a ticket waits behind one that is itself waiting behind another. */
         default void onLongQueue() {}
+
+        /** Hears that a ticket waits for nothing more than an attempt that has just been admitted. */
+        default void onNear(Mailbox lane, TxId id) {}
     }
 
     private final GroupState state;
@@ -107,6 +110,20 @@ public final class Turns {
         long now = host.nowMicros();
         for (Ticket late = leases.overdue(now); late != null; late = leases.overdue(now)) {
             leave(late.request.id(), Integer.MAX_VALUE);
+        }
+    }
+
+    /** Ends the id's turn because its attempt has been admitted, whose place in the log protects it as the turn did. */
+    public void handOn(TxId id) {
+        Ticket ticket = tickets.get(id);
+        if (ticket == null) {
+            return;
+        }
+        leave(id, Integer.MAX_VALUE);
+        for (Ticket next : ticket.behind) {
+            if (next.stage == Ticket.Stage.AT_FRONT) {
+                host.onNear(next.lane, next.request.id());
+            }
         }
     }
 

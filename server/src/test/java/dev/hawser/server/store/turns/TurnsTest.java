@@ -24,6 +24,7 @@ class TurnsTest {
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
     private final List<Command.Validate> admitted = new ArrayList<>();
+    private final List<TxId> near = new ArrayList<>();
     private long now;
     private final Turns turns = new Turns(group.state(), new Turns.Host() {
         @Override
@@ -39,6 +40,11 @@ class TurnsTest {
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
             granted.add(request.id());
+        }
+
+        @Override
+        public void onNear(Mailbox lane, TxId id) {
+            near.add(id);
         }
     });
 
@@ -59,6 +65,20 @@ class TurnsTest {
         admitted.clear();
         turns.grantReady();
         assertThat(granted).containsExactly(first.id(), second.id());
+    }
+
+    @Test
+    void onlyTheNextInTheQueueHearsThatItsTurnIsNear() {
+        Attempt first = increment();
+        Attempt second = increment();
+        queue(first);
+        queue(second);
+        queue(increment());
+
+        turns.handOn(first.id());
+
+        assertThat(near).containsExactly(second.id());
+        assertThat(granted).containsExactly(first.id());
     }
 
     @Test
