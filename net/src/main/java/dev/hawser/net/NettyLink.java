@@ -51,6 +51,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     public void startSending() {
         if (channel != null) {
             Sockets.resendAfter(channel, RESEND_MICROS);
+            Sockets.spareAcks(channel, RESEND_MICROS);
             outbox.sendTo(channel);
         }
     }

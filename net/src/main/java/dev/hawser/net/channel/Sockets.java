@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Makes sockets: with epoll where it is available, as its timers are finer than a millisecond, and else with NIO. */
@@ -66,6 +67,13 @@ public final class Sockets {
             } catch (ChannelException unsupported) {
                 // The connection works all the same.
             }
+        }
+    }
+
+    /** Halves the acknowledgements of a stream whose packets come closer together than so long. */
+    public static void spareAcks(Channel channel, int gapMicros) {
+        if (channel instanceof EpollSocketChannel socket) {
+            channel.pipeline().addFirst(new SparingAcks(socket, TimeUnit.MICROSECONDS.toNanos(gapMicros)));
         }
     }
 

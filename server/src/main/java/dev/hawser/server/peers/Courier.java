@@ -6,10 +6,15 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /**
  * Sends and receives messages for the owner of one loop. All that is sent to a mailbox in one turn of the loop travels
@@ -18,10 +23,19 @@ import java.util.function.Predicate;
 public final class Courier {
     private static final int FULL_PARCEL_BYTES = 256 << 10;
 
+    /** The order in which one turn's parcels leave. */
+    private enum Urgency {
+        FAVOURED,
+        /** For a leader, or for a gateway that is being answered. */
+        AWAITED,
+        NEWS
+    }
+
     private final Mesh mesh;
     private final Loop loop;
     private final ClusterClock clock;
     private final Map<Mailbox, ByteWriter> parcels = new LinkedHashMap<>();
+    private final Set<Integer> answeredServers = new HashSet<>();
     private boolean flushPosted;
     private int favouredServer;
 
@@ -36,7 +50,7 @@ public final class Courier {
     }
 
     public void send(Mailbox to, Message message) {
-        ByteWriter parcel = parcels.computeIfAbsent(to, unused -> new ByteWriter(512).writeLong(clock.now()));
+        ByteWriter parcel = parcels.computeIfAbsent(to, this::startParcel);
         message.write(parcel);
         if (parcel.size() >= FULL_PARCEL_BYTES) {
             parcels.remove(to);
@@ -67,20 +81,31 @@ public final class Courier {
         mesh.close(kind, number);
     }
 
+    private ByteWriter startParcel(Mailbox to) {
+        if (to.kind() == Mailbox.Kind.LANE) {
+            answeredServers.add(to.server());
+        }
+        return new ByteWriter(512).writeLong(clock.now());
+    }
+
     private void flush() {
         flushPosted = false;
-        sendWhere(to -> to.server() == favouredServer);
-        sendWhere(to -> to.server() != favouredServer);
+        List<Mailbox> mailboxes = new ArrayList<>(parcels.keySet());
+        mailboxes.sort(Comparator.comparing(this::urgencyOf));
+        mailboxes.forEach(
+                to -> mesh.send(to, Objects.requireNonNull(parcels.get(to)).toArray()));
         parcels.clear();
+        answeredServers.clear();
         favouredServer = 0;
     }
 
-    private void sendWhere(Predicate<Mailbox> test) {
-        parcels.forEach((to, parcel) -> {
-            if (test.test(to)) {
-                mesh.send(to, parcel.toArray());
-            }
-        });
+    private Urgency urgencyOf(Mailbox to) {
+        if (to.server() == favouredServer) {
+            return Urgency.FAVOURED;
+        }
+        return to.kind() == Mailbox.Kind.GROUP || answeredServers.contains(to.server())
+                ? Urgency.AWAITED
+                : Urgency.NEWS;
     }
 
     /** Takes the messages of a mailbox. */

@@ -52,6 +52,10 @@ final class AddressBook {
                 .toList();
     }
 
+    int listedCount() {
+        return listed.size();
+    }
+
     synchronized void reached(int server) {
         Trouble trouble = troubles.remove(server);
         if (trouble != null && trouble.logged() != null) {

@@ -80,10 +80,14 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     }
 
     private void passOn(Channel channel, Inbox inbox, Tagged tagged) {
-        mesh.counters().misrouted().increment();
+
         if (!inbox.post(heard.from(), tagged.message(), onMalformed)) {
             mesh.counters().dropped().increment();
         }
+        if (Tags.routeOf(tagged.tag()) != tagged.tag()) {
+            return;
+        }
+        mesh.counters().misrouted().increment();
         if (inbox.loopIndex() >= 0 && redirectedLately.add(tagged.tag())) {
             var directions =
                     ByteBuffer.allocate(2 * Integer.BYTES).putInt(tagged.tag()).putInt(inbox.loopIndex());

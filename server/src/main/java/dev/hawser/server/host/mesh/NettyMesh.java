@@ -77,6 +77,11 @@ public final class NettyMesh implements Mesh {
         standby.serveLog(loop, sender);
     }
 
+    /** Gives a loop that has been added a second one, which writes its messages to gateways. See {@link Porter}. */
+    public void addPorter(NettyLoop owner, NettyLoop porter) {
+        Objects.requireNonNull(senders.get(owner)).employ(new Porter(this, owner, porter));
+    }
+
     @Override
     public int self() {
         return self;
@@ -147,6 +152,7 @@ public final class NettyMesh implements Mesh {
     /** Takes over an accepted channel whose preamble was a server's, and runs the task once it has proved to be one. */
     public void accept(ChannelPipeline pipeline, Runnable onAdmitted) {
         Sockets.resendAfter(pipeline.channel(), RESEND_MICROS);
+        Sockets.spareAcks(pipeline.channel(), RESEND_MICROS);
         pipeline.addLast(
                 new MessageDecoder(Framing.LENGTH_AND_TAG, Greeting.MAX_BYTES, MAX_MESSAGE_BYTES),
                 new Doorman(this, onAdmitted));

@@ -27,6 +27,18 @@ final class Tags {
 
     private Tags() {}
 
+    static boolean isOfKind(int tag, Mailbox.Kind kind) {
+        return tag >> NUMBER_BITS == kind.ordinal();
+    }
+
+    /**
+     * Returns the mailbox on whose connection a message travels. A lane's go by the hub, which passes them on: a batch's
+     * votes then share a packet with its feed, without which the lane could not show the commits anyway.
+     */
+    static int routeOf(int tag) {
+        return isOfKind(tag, Mailbox.Kind.LANE) ? of(Mailbox.Kind.HUB, 0) : tag;
+    }
+
     static int of(Mailbox.Kind kind, int number) {
         invariant(number >>> NUMBER_BITS == 0, "mailbox number %s is beyond %s bits", number, NUMBER_BITS);
         return kind.ordinal() << NUMBER_BITS | number;

@@ -87,6 +87,57 @@ class NettyMeshTest {
     }
 
     @Test
+    void aLanesMessagesComeByTheHubsConnectionAndReachTheLanesOwnLoop() throws Exception {
+        open(two, Mailbox.Kind.HUB, 1);
+        open(two, Mailbox.Kind.LANE, 2);
+        long misrouted;
+        do {
+            misrouted = two.mesh.counters().misrouted().sum();
+            one.mesh.send(new Mailbox(2, Mailbox.Kind.HUB, 0), new byte[1]);
+            delivered.take();
+        } while (two.mesh.counters().misrouted().sum() > misrouted);
+        var hubIsBusy = new CompletableFuture<Void>();
+        var hubHasStopped = new CompletableFuture<Void>();
+        two.loops.get(1).execute(() -> {
+            hubHasStopped.complete(null);
+            hubIsBusy.join();
+        });
+        hubHasStopped.join();
+
+        one.mesh.send(new Mailbox(2, Mailbox.Kind.LANE, 0), new byte[1]);
+        Delivery early = delivered.poll(100, TimeUnit.MILLISECONDS);
+        hubIsBusy.complete(null);
+
+        assertThat(early).isNull();
+        assertThat(delivered.take().loop()).isSameAs(two.loops.get(2));
+    }
+
+    @Test
+    void inALargeClusterAPorterWritesToGatewaysInOrderAndReplicasDoNotWaitForIt() throws Exception {
+        IntStream.range(2, 2 + Porter.FEWEST_PEERS).forEach(server -> one.mesh.locate(server, two.address()));
+        open(two, Mailbox.Kind.HUB, 0);
+        open(two, Mailbox.Kind.RAFT, 0);
+        try (var porter = new NettyLoop("porter", one.failures::add)) {
+            one.mesh.addPorter(one.loops.get(1), porter);
+            var porterIsBusy = new CompletableFuture<Void>();
+            porter.execute(porterIsBusy::join);
+
+            for (byte number = 0; number < 100; number++) {
+                byte[] feed = {number};
+                one.loops.get(1).execute(() -> one.mesh.send(new Mailbox(2, Mailbox.Kind.HUB, 0), feed));
+            }
+            one.loops.get(1).execute(() -> one.mesh.send(new Mailbox(2, Mailbox.Kind.RAFT, 0), new byte[0]));
+            Delivery first = delivered.take();
+            porterIsBusy.complete(null);
+
+            assertThat(first.message()).isEmpty();
+            for (byte number = 0; number < 100; number++) {
+                assertThat(delivered.take().message()).containsExactly(number);
+            }
+        }
+    }
+
+    @Test
     void theLargestMessageArrivesAndIsAnsweredAtAnAddressThatWasNeverConfigured() throws Exception {
         open(one, 0);
         open(two, 0);
@@ -232,6 +283,14 @@ class NettyMeshTest {
             Delivery delivery = delivered.take();
             assertThat(delivery.loop()).isSameAs(two.loops.get(delivery.message()[0]));
         }
+    }
+
+    private void open(Endpoint endpoint, Mailbox.Kind kind, int loopIndex) {
+        endpoint.mesh.open(
+                kind,
+                0,
+                endpoint.loops.get(loopIndex),
+                (from, message) -> delivered.add(new Delivery(from, message, NettyLoop.current())));
     }
 
     private void sendUntilDelivered() throws InterruptedException {
