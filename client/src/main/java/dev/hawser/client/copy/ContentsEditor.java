@@ -1,11 +1,7 @@
 package dev.hawser.client.copy;
 
-import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.objects.Change;
-import java.util.ArrayList;
-import java.util.List;
+import dev.hawser.kernel.objects.ChangeCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,24 +18,31 @@ public final class ContentsEditor {
     /** The tail is at most this fraction of the pages, unless it is a short one. */
     private static final int PAGE_BYTES_PER_TAIL_BYTE = 4;
 
+    private final ChangeCursor change = new ChangeCursor();
     private Pages base;
     private @Nullable Tail tail;
-    private int tailBytes = SHORT_TAIL_BYTES;
+    private int nextTailBytes = SHORT_TAIL_BYTES;
 
-    public ContentsEditor(Pages base) {
+    /** How much of the longest tail may be used. */
+    private double reach;
+
+    /**
+     * Starts on some pages. The first fold comes early by a part that depends on the seed, or else all the copies that
+     * were opened before a load set in would keep folding at the same moments.
+     */
+    public ContentsEditor(Pages base, long seed) {
         this.base = base;
+        reach = Integer.toUnsignedLong(KeyHash.of(seed)) / (double) (1L << Integer.SIZE);
     }
 
     /** Applies the encoded changes of a log entry, and tells whether any was to a reserved key. */
     public boolean apply(Slice changes) {
         boolean reserved = false;
-        for (ByteReader in = changes.reader(); in.hasMore(); ) {
-            int start = in.position();
-            Slice key = Change.skim(in);
-            reserved |= Key.isReserved(key);
-            var change = new Slice(changes.array(), start, in.position() - start);
-            if (tail == null || !tail.append(key, change)) {
-                applyAfterFolding(key, change);
+        int end = changes.offset() + changes.length();
+        for (int next = changes.offset(); next < end; next = change.end()) {
+            reserved |= change.moveTo(changes.array(), next, end).hasReservedKey();
+            if (tail == null || !tail.append(change)) {
+                applyWithoutRoom();
             }
         }
         return reserved;
@@ -47,16 +50,13 @@ public final class ContentsEditor {
 
     /** Applies many encoded changes straight to the pages, as suits those of a copy. */
     public void applyInBulk(Slice changes) {
-        List<Change> all = new ArrayList<>();
-        for (ByteReader in = changes.reader(); in.hasMore(); ) {
-            all.add(Change.read(in));
-        }
-        base = fold().with(all);
+        base = fold().with(new SortedChanges(changes, 0));
     }
 
     /** Empties the tail into the pages, and returns those. */
     public Pages fold() {
         if (tail != null) {
+            nextTailBytes = tail.scanned ? SHORT_TAIL_BYTES : tail.capacityBytes();
             base = tail.fold(tail.length());
             tail = null;
         }
@@ -64,25 +64,45 @@ public final class ContentsEditor {
     }
 
     public Contents freeze() {
-        if (tail != null && tail.scanned && tailBytes > SHORT_TAIL_BYTES) {
-            tailBytes = SHORT_TAIL_BYTES;
+        // The cursor would keep the frame's message alive for as long as the share is quiet.
+        change.release();
+        if (tail != null && tail.scanned && tail.capacityBytes() > SHORT_TAIL_BYTES) {
             fold();
         }
         return tail == null ? new Contents(base) : new Contents(tail);
     }
 
-    private void applyAfterFolding(Slice key, Slice change) {
+    private void applyWithoutRoom() {
         if (tail != null) {
-            long longest = Math.min(Tail.MAX_BYTES, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE);
-            long grown = Math.min(longest, (long) tailBytes * GROWTH);
-            tailBytes = tail.scanned ? SHORT_TAIL_BYTES : (int) Math.max(SHORT_TAIL_BYTES, grown);
-            fold();
+            makeRoom(tail);
         }
-        if (Tail.fits(change, tailBytes)) {
-            tail = new Tail(base, tailBytes);
-            tail.append(key, change);
+        if (tail != null && tail.append(change)) {
+            return;
+        }
+        fold();
+        int capacityBytes = Math.min(nextTailBytes, longestTailBytes());
+        if (Tail.fits(change, capacityBytes)) {
+            tail = new Tail(base, capacityBytes);
+            tail.append(change);
         } else {
-            applyInBulk(change);
+            applyInBulk(new Slice(change.array(), change.start(), change.end() - change.start()));
         }
+    }
+
+    private void makeRoom(Tail full) {
+        int grownBytes = (int) Math.min(reach * longestTailBytes(), full.capacityBytes() * GROWTH);
+        if (full.scanned) {
+            fold();
+        } else if (grownBytes >= 2 * full.capacityBytes()) {
+            tail = full.grown(grownBytes);
+        } else {
+            fold();
+            nextTailBytes = full.capacityBytes() * GROWTH;
+            reach = 1;
+        }
+    }
+
+    private int longestTailBytes() {
+        return (int) Math.max(SHORT_TAIL_BYTES, Math.min(Tail.MAX_BYTES, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE));
     }
 }

@@ -2,7 +2,8 @@ package dev.hawser.client.copy;
 
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.TreeEditor;
-import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.Workpiece;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,26 +12,27 @@ final class Fold {
     /** A page that ends up smaller takes in the next. */
     private static final int SPARSE_BYTES = PageWriter.MAX_BYTES / 4;
 
-    private final Change[] changes;
+    private final SortedChanges changes;
     private final TreeEditor<byte[]> byBound;
     private final PageWriter writer = new PageWriter();
+    private final Workpiece object = new Workpiece();
     private PageWalk walk;
     private int next;
     private int size;
     private long bytes;
 
-    /** Takes at least one change, in key order. */
-    Fold(Pages base, Change[] changes) {
+    /** Takes at least one change. */
+    Fold(Pages base, SortedChanges changes) {
         this.changes = changes;
         byBound = base.byBound.edit();
-        walk = new PageWalk(base.byBound, changes[0].key());
+        walk = new PageWalk(base.byBound, changes.key(0));
         size = base.size();
         bytes = base.bytes();
     }
 
     Pages run() {
-        while (next < changes.length) {
-            walk = walk.movedTo(changes[next].key());
+        while (next < changes.count()) {
+            walk = walk.movedTo(changes, next);
             Key bound = walk.bound();
             mergePage();
             while (writer.bytes() < SPARSE_BYTES && isOrdinary(walk.nextPage())) {
@@ -47,23 +49,37 @@ final class Fold {
     private void mergePage() {
         byte[] page = walk.page();
         int copied = 0;
-        while (next < changes.length && walk.endsAbove(changes[next].key())) {
-            Key key = changes[next].key();
-            int found = Page.search(page, copied, key);
-            int index = found >= 0 ? found : -found - 1;
-            writer.copy(page, copied, index);
-            copied = found >= 0 ? index + 1 : index;
-            byte[] object = found >= 0 ? Page.object(page, index) : null;
-            do {
-                object = changes[next++].applyTo(object);
-            } while (next < changes.length && changes[next].key().equals(key));
-            if (object != null) {
-                writer.add(key, object);
-            }
+        while (next < changes.count() && walk.endsAbove(changes, next)) {
+            copied = mergeKey(page, copied);
         }
         writer.copy(page, copied, Page.count(page));
         size -= Page.count(page);
         bytes -= page.length;
+    }
+
+    /** Gives the writer the page's entries from an index through the next changed key, and returns the index after. */
+    private int mergeKey(byte[] page, int copied) {
+        ChangeCursor change = changes.get(next);
+        byte[] key = change.array();
+        int from = change.keyStart();
+        int to = change.keyEnd();
+        int hash = KeyHash.of(key, from, to);
+        int found = Page.find(page, copied, hash, key, from, to);
+        int index = found >= 0 ? found : Page.countBelow(page, key, from, to);
+        writer.copy(page, copied, index);
+        if (found >= 0) {
+            object.set(page, Page.objectStart(page, index), Page.end(page, index));
+        } else {
+            object.setAbsent();
+        }
+        object.apply(change);
+        while (changes.repeatsKey(++next)) {
+            object.apply(changes.get(next));
+        }
+        if (object.isPresent()) {
+            writer.add(hash, key, from, to, object);
+        }
+        return found >= 0 ? index + 1 : index;
     }
 
     private void putPages(Key bound, List<byte[]> pages) {

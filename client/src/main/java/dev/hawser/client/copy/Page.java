@@ -9,75 +9,93 @@ import java.util.Arrays;
 /**
  * Some neighbouring objects with their keys, in one array that never changes.
  *
- * <p>It starts with the offset of each entry and that of the end, four bytes each. An entry is the key's length in two
- * bytes, the key, and the object. The first offset is thus also the end of the offsets.
+ * <p>It starts with a <i>head</i> of four bytes for each entry: half of its key's hash, and its offset. The first offset is
+ * thus also the end of the heads. An entry is the key's length in two bytes, the key, and the object. A look-up reads the
+ * heads and one entry, where a binary search would wait for memory at every step.
  */
 final class Page {
-    static final VarHandle OFFSETS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    static final int HEAD_BYTES = Integer.BYTES;
     static final int KEY_LENGTH_BYTES = 2;
-    static final byte[] EMPTY = {Integer.BYTES, 0, 0, 0};
+    static final byte[] EMPTY = {};
+
+    private static final VarHandle HEADS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int OFFSET_MASK = 0xFFFF;
 
     private Page() {}
 
     static int count(byte[] page) {
-        return offset(page, 0) / Integer.BYTES - 1;
+        return page.length == 0 ? 0 : start(page, 0) / HEAD_BYTES;
     }
 
-    static int offset(byte[] page, int index) {
-        return (int) OFFSETS.get(page, index * Integer.BYTES);
+    static void setHead(byte[] page, int index, int hash, int offset) {
+        HEADS.set(page, index * HEAD_BYTES, (hash & ~OFFSET_MASK) | offset);
+    }
+
+    /** Returns the head, which may also stand for the hash. */
+    static int head(byte[] page, int index) {
+        return (int) HEADS.get(page, index * HEAD_BYTES);
+    }
+
+    static int start(byte[] page, int index) {
+        return head(page, index) & OFFSET_MASK;
+    }
+
+    static int objectStart(byte[] page, int index) {
+        int start = start(page, index);
+        return start + KEY_LENGTH_BYTES + ((page[start] & 0xFF) << 8 | (page[start + 1] & 0xFF));
+    }
+
+    static int end(byte[] page, int index) {
+        return index + 1 == count(page) ? page.length : start(page, index + 1);
     }
 
     static Key key(byte[] page, int index) {
-        int entry = offset(page, index);
-        return Key.wrap(Arrays.copyOfRange(page, entry + KEY_LENGTH_BYTES, keyEnd(page, entry)));
+        return Key.wrap(Arrays.copyOfRange(page, start(page, index) + KEY_LENGTH_BYTES, objectStart(page, index)));
     }
 
     static byte[] object(byte[] page, int index) {
-        return Arrays.copyOfRange(page, keyEnd(page, offset(page, index)), offset(page, index + 1));
+        return Arrays.copyOfRange(page, objectStart(page, index), end(page, index));
     }
 
-    static int compare(byte[] page, int index, Key key) {
-        int entry = offset(page, index);
+    /** Compares an entry's key with the one in a part of an array. */
+    static int compare(byte[] page, int index, byte[] key, int from, int to) {
         return Arrays.compareUnsigned(
-                page, entry + KEY_LENGTH_BYTES, keyEnd(page, entry), key.bytes(), 0, key.length());
+                page, start(page, index) + KEY_LENGTH_BYTES, objectStart(page, index), key, from, to);
     }
 
     /** Tells whether two entries have both the same key and the same object. */
     static boolean same(byte[] page, int index, byte[] other, int otherIndex) {
         return Arrays.equals(
-                page,
-                offset(page, index),
-                offset(page, index + 1),
-                other,
-                offset(other, otherIndex),
-                offset(other, otherIndex + 1));
+                page, start(page, index), end(page, index), other, start(other, otherIndex), end(other, otherIndex));
     }
 
-    /** Searches from the index {@code first} on, with the result of {@link Arrays#binarySearch(int[], int)}. */
-    static int search(byte[] page, int first, Key key) {
-        int low = first;
-        int high = count(page) - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            int order = compare(page, middle, key);
-            if (order == 0) {
-                return middle;
-            } else if (order < 0) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
+    /** Returns the index of a key, looking from {@code first} on, or -1. */
+    static int find(byte[] page, int first, int hash, byte[] key, int from, int to) {
+        int count = count(page);
+        for (int index = first; index < count; index++) {
+            if (((head(page, index) ^ hash) & ~OFFSET_MASK) == 0 && compare(page, index, key, from, to) == 0) {
+                return index;
             }
         }
-        return -low - 1;
+        return -1;
     }
 
-    /** Returns how many of the page's keys are below the given one. */
     static int countBelow(byte[] page, Key key) {
-        int found = search(page, 0, key);
-        return found >= 0 ? found : -found - 1;
+        return countBelow(page, key.bytes(), 0, key.length());
     }
 
-    private static int keyEnd(byte[] page, int entry) {
-        return entry + KEY_LENGTH_BYTES + ((page[entry] & 0xFF) << 8 | (page[entry + 1] & 0xFF));
+    /** Returns how many of the page's keys are below the one in a part of an array. */
+    static int countBelow(byte[] page, byte[] key, int from, int to) {
+        int low = 0;
+        int high = count(page);
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (compare(page, middle, key, from, to) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 }

@@ -24,7 +24,7 @@ public final class PageCursor {
             }
             index = -1;
         }
-        return Page.compare(walk.page(), ++index, end) < 0;
+        return Page.compare(walk.page(), ++index, end.bytes(), 0, end.length()) < 0;
     }
 
     public Key key() {

@@ -38,8 +38,8 @@ final class PageWalk {
         return nextBound == null ? KeyRange.ALL.to() : nextBound;
     }
 
-    boolean endsAbove(Key key) {
-        return nextBound == null || key.compareTo(nextBound) < 0;
+    boolean endsAbove(SortedChanges changes, int index) {
+        return nextBound == null || changes.isBelow(index, nextBound);
     }
 
     byte @Nullable [] nextPage() {
@@ -57,8 +57,9 @@ final class PageWalk {
         return true;
     }
 
-    /** Returns a walk that stands on the page of a later key. This one must not be used afterwards. */
-    PageWalk movedTo(Key key) {
-        return endsAbove(key) || (advance() && endsAbove(key)) ? this : new PageWalk(byBound, key);
+    /** Returns a walk that stands on the page of a later change. This one must not be used afterwards. */
+    PageWalk movedTo(SortedChanges changes, int index) {
+        boolean near = endsAbove(changes, index) || (advance() && endsAbove(changes, index));
+        return near ? this : new PageWalk(byBound, changes.key(index));
     }
 }

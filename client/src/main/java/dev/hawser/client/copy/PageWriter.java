@@ -1,6 +1,6 @@
 package dev.hawser.client.copy;
 
-import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Workpiece;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,34 +18,41 @@ final class PageWriter {
     /** Where each entry starts, and where the last ends. */
     private int[] starts = new int[128];
 
+    private int[] hashes = new int[starts.length];
     private int count;
 
     int bytes() {
         return pageBytes(0, count);
     }
 
-    void add(Key key, byte[] object) {
+    /** Adds an object under the key in a part of an array. */
+    void add(int hash, byte[] key, int from, int to, Workpiece object) {
         int start = starts[count];
-        int keyStart = start + Page.KEY_LENGTH_BYTES;
-        int end = keyStart + key.length() + object.length;
-        reserve(1, end);
-        entries[start] = (byte) (key.length() >>> 8);
-        entries[start + 1] = (byte) key.length();
-        System.arraycopy(key.bytes(), 0, entries, keyStart, key.length());
-        System.arraycopy(object, 0, entries, keyStart + key.length(), object.length);
-        starts[++count] = end;
+        int objectStart = start + Page.KEY_LENGTH_BYTES + to - from;
+        reserve(1, objectStart + object.length());
+        entries[start] = (byte) ((to - from) >>> 8);
+        entries[start + 1] = (byte) (to - from);
+        System.arraycopy(key, from, entries, start + Page.KEY_LENGTH_BYTES, to - from);
+        object.copyTo(entries, objectStart);
+        hashes[count] = hash;
+        starts[++count] = objectStart + object.length();
     }
 
     /** Adds the entries of a page from one index up to another. */
     void copy(byte[] page, int from, int to) {
-        int start = Page.offset(page, from);
-        int end = Page.offset(page, to);
+        if (from == to) {
+            return;
+        }
+        int start = Page.start(page, from);
+        int end = Page.end(page, to - 1);
         int shift = starts[count] - start;
         reserve(to - from, end + shift);
         System.arraycopy(page, start, entries, starts[count], end - start);
-        for (int index = from + 1; index <= to; index++) {
-            starts[++count] = Page.offset(page, index) + shift;
+        for (int index = from; index < to; index++) {
+            hashes[count] = Page.head(page, index);
+            starts[count++] = Page.start(page, index) + shift;
         }
+        starts[count] = end + shift;
     }
 
     /** Returns what has been collected, as pages that are not empty, and starts afresh. */
@@ -64,21 +71,22 @@ final class PageWriter {
 
     private byte[] page(int from, int to) {
         byte[] page = new byte[pageBytes(from, to)];
-        int firstEntry = (to - from + 1) * Integer.BYTES;
+        int firstEntry = (to - from) * Page.HEAD_BYTES;
         System.arraycopy(entries, starts[from], page, firstEntry, page.length - firstEntry);
-        for (int index = from; index <= to; index++) {
-            Page.OFFSETS.set(page, (index - from) * Integer.BYTES, firstEntry + starts[index] - starts[from]);
+        for (int index = from; index < to; index++) {
+            Page.setHead(page, index - from, hashes[index], firstEntry + starts[index] - starts[from]);
         }
         return page;
     }
 
     private int pageBytes(int from, int to) {
-        return (to - from + 1) * Integer.BYTES + starts[to] - starts[from];
+        return (to - from) * Page.HEAD_BYTES + starts[to] - starts[from];
     }
 
     private void reserve(int moreEntries, int end) {
         if (count + moreEntries >= starts.length) {
             starts = Arrays.copyOf(starts, 2 * (count + moreEntries));
+            hashes = Arrays.copyOf(hashes, starts.length);
         }
         if (end > entries.length) {
             entries = Arrays.copyOf(entries, Math.max(end, 2 * entries.length));

@@ -1,5 +1,6 @@
 package dev.hawser.client.copy;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * later versions and has no pointer to them, so holding one pins at most one old copy.
  */
 public final class Pages {
-    public static final Pages EMPTY = new Pages(onlyAnEmptyPage(), 0, Page.EMPTY.length);
+    public static final Pages EMPTY = new Pages(onlyAnEmptyPage(), 0, 0);
 
     /** A key belongs to the page with the highest bound that is not above it. Only the first page may be empty. */
     final Tree<byte[]> byBound;
@@ -39,8 +40,12 @@ public final class Pages {
     }
 
     public byte @Nullable [] get(Key key) {
+        return get(key, KeyHash.of(key));
+    }
+
+    byte @Nullable [] get(Key key, int hash) {
         byte[] page = Objects.requireNonNull(byBound.floor(key));
-        int index = Page.search(page, 0, key);
+        int index = Page.find(page, 0, hash, key.bytes(), 0, key.length());
         return index >= 0 ? Page.object(page, index) : null;
     }
 
@@ -69,7 +74,13 @@ public final class Pages {
 
     /** Returns the version that the changes lead to. Those to one key are made in the order given. */
     public Pages with(List<Change> changes) {
-        return changes.isEmpty() ? this : new Fold(this, KeyOrder.sorted(changes)).run();
+        var encoded = new ByteWriter();
+        changes.forEach(change -> change.write(encoded));
+        return with(new SortedChanges(encoded.toSlice(), 0));
+    }
+
+    Pages with(SortedChanges changes) {
+        return changes.count() == 0 ? this : new Fold(this, changes).run();
     }
 
     /**

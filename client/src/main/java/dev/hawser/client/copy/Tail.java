@@ -1,10 +1,10 @@
 package dev.hawser.client.copy;
 
-import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * such <i>chain</i>. Keys are compared only by readers, so appending loads nothing but one slot of the index.
  */
 final class Tail {
-    private static final int POSITION_BITS = 18;
+    private static final int POSITION_BITS = 19;
     static final int MAX_BYTES = 1 << POSITION_BITS;
 
     /** A slot of the index holds a position, above it how many patches and adds end the chain, and then some hash. */
@@ -33,10 +33,8 @@ final class Tail {
 
     private static final int LINK_BYTES = Integer.BYTES;
     private static final int BYTES_PER_SLOT = 32;
-    private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
     private static final VarHandle LINKS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final Pages base;
     private final byte[] changes;
@@ -53,53 +51,59 @@ final class Tail {
         index = new int[Integer.highestOneBit(capacityBytes / BYTES_PER_SLOT)];
     }
 
-    static boolean fits(Slice change, int capacityBytes) {
-        return LINK_BYTES + change.length() <= capacityBytes;
+    static boolean fits(ChangeCursor change, int capacityBytes) {
+        return LINK_BYTES + change.end() - change.start() <= capacityBytes;
     }
 
     int length() {
         return length;
     }
 
-    /** Appends an encoded change, or returns false if there is no room. */
-    boolean append(Slice key, Slice change) {
-        int hash = hash(key.array(), key.offset(), key.length());
-        int place = placeOf(hash);
-        int slot = index[place];
-        boolean partial = Change.isPartial(change);
-        if (partial && (slot & PARTIALS_MASK) == PARTIALS_MASK) {
-            return append(key, asPut(change));
+    int capacityBytes() {
+        return changes.length;
+    }
+
+    /** Returns a tail with the same changes and at least twice the room. */
+    Tail grown(int capacityBytes) {
+        var grown = new Tail(base, capacityBytes);
+        var change = new ChangeCursor();
+        for (int next = 0; next < length; next = change.end()) {
+            change.moveTo(changes, next + LINK_BYTES, length);
+            int hash = hashOf(change);
+            grown.link(change, hash, grown.placeOf(hash));
         }
-        if (!fits(change, changes.length - length) || chains >= index.length * 3 / 4) {
+        return grown;
+    }
+
+    /** Appends a change, or returns false if there is no room. */
+    boolean append(ChangeCursor change) {
+        int hash = hashOf(change);
+        int place = placeOf(hash);
+        ChangeCursor kept = change.isPartial() && endsInManyPartials(index[place]) ? asPut(change.decode()) : change;
+        if (!fits(kept, changes.length - length) || chains >= index.length * 3 / 4) {
             return false;
         }
-        LINKS.set(changes, length, slot & POSITION_MASK);
-        int position = length + LINK_BYTES;
-        System.arraycopy(change.array(), change.offset(), changes, position, change.length());
-        length = position + change.length();
-        chains += slot == 0 ? 1 : 0;
-        int partials = partial ? (slot & PARTIALS_MASK) + ONE_PARTIAL : 0;
-        // A reader of an older version may see the new slot, and must then see the link too.
-        SLOTS.setRelease(index, place, (hash & HASH_MASK) | partials | position);
+        link(kept, hash, place);
         return true;
     }
 
     /** Returns the key's object as it was at the length. */
     byte @Nullable [] get(Key key, int through) {
-        int position = newest(key);
+        int hash = KeyHash.of(key);
+        int position = newest(hash);
         if (position == 0) {
-            return base.get(key);
+            return base.get(key, hash);
         }
+        var change = new ChangeCursor();
         List<Change> newestFirst = new ArrayList<>(2);
         boolean needsBase = true;
         for (; position != 0 && needsBase; position = (int) LINKS.get(changes, position - LINK_BYTES)) {
-            Change change = position < through ? Change.read(readerAt(position, through)) : null;
-            if (change != null && change.key().equals(key)) {
-                newestFirst.add(change);
-                needsBase = Change.isPartial(new Slice(changes, position, through - position));
+            if (position < through && change.moveTo(changes, position, through).hasKey(key)) {
+                newestFirst.add(change.decode());
+                needsBase = change.isPartial();
             }
         }
-        byte[] object = needsBase ? base.get(key) : null;
+        byte[] object = needsBase ? base.get(key, hash) : null;
         for (int i = newestFirst.size() - 1; i >= 0; i--) {
             object = newestFirst.get(i).applyTo(object);
         }
@@ -108,31 +112,40 @@ final class Tail {
 
     /** Tells whether a change to the key may have been appended since the tail had the length. */
     boolean mayHaveChanged(Key key, int since) {
-        return newest(key) > since;
+        return newest(KeyHash.of(key)) > since;
     }
 
     /** Returns the objects as they were at the length. */
     Pages fold(int through) {
-        List<Change> all = new ArrayList<>(through / BYTES_PER_SLOT);
-        for (ByteReader in = readerAt(0, through); in.hasMore(); ) {
-            in.skip(LINK_BYTES);
-            all.add(Change.read(in));
-        }
-        return base.with(all);
+        return base.with(new SortedChanges(new Slice(changes, 0, through), LINK_BYTES));
+    }
+
+    private void link(ChangeCursor change, int hash, int place) {
+        int slot = index[place];
+        LINKS.set(changes, length, slot & POSITION_MASK);
+        int position = length + LINK_BYTES;
+        System.arraycopy(change.array(), change.start(), changes, position, change.end() - change.start());
+        length = position + change.end() - change.start();
+        chains += slot == 0 ? 1 : 0;
+        int partials = change.isPartial() ? Math.min(PARTIALS_MASK, (slot & PARTIALS_MASK) + ONE_PARTIAL) : 0;
+        // A reader of an older version may see the new slot, and must then see the link too.
+        SLOTS.setRelease(index, place, (hash & HASH_MASK) | partials | position);
+    }
+
+    private static boolean endsInManyPartials(int slot) {
+        return (slot & PARTIALS_MASK) == PARTIALS_MASK;
     }
 
     /** Stands in for a patch or an add, so that a read of a hot object has only a few to go through. */
-    private Slice asPut(Slice partial) {
-        Change change = Change.read(partial.reader());
-        byte[] object = Objects.requireNonNull(change.applyTo(get(change.key(), length)));
-        var out = new ByteWriter(partial.length() + object.length);
-        new Change.Put(change.key(), object).write(out);
-        return out.toSlice();
+    private ChangeCursor asPut(Change partial) {
+        byte[] object = Objects.requireNonNull(partial.applyTo(get(partial.key(), length)));
+        var out = new ByteWriter(partial.key().length() + object.length + Long.BYTES);
+        new Change.Put(partial.key(), object).write(out);
+        return new ChangeCursor().moveTo(out.array(), 0, out.size());
     }
 
-    /** Returns the position of the newest change in the key's chain, or 0. */
-    private int newest(Key key) {
-        int hash = hash(key.bytes(), 0, key.length());
+    /** Returns the position of the newest change in the hash's chain, or 0. */
+    private int newest(int hash) {
         int slot = (int) SLOTS.getAcquire(index, placeOf(hash));
         // The place may have been free a moment ago, and been taken by another chain since.
         return (slot & HASH_MASK) == (hash & HASH_MASK) ? slot & POSITION_MASK : 0;
@@ -149,25 +162,7 @@ final class Tail {
         }
     }
 
-    private ByteReader readerAt(int position, int end) {
-        return new ByteReader(changes, position, end - position);
-    }
-
-    private static int hash(byte[] array, int offset, int length) {
-        long hash = length;
-        int next = offset;
-        for (; next + Long.BYTES <= offset + length; next += Long.BYTES) {
-            hash = mix(hash ^ (long) LONGS.get(array, next));
-        }
-        long rest = 0;
-        for (; next < offset + length; next++) {
-            rest = rest << Byte.SIZE | (array[next] & 0xFF);
-        }
-        return (int) mix(mix(hash ^ rest));
-    }
-
-    private static long mix(long value) {
-        long product = value * HASH_FACTOR;
-        return product ^ (product >>> Integer.SIZE);
+    private static int hashOf(ChangeCursor change) {
+        return KeyHash.of(change.array(), change.keyStart(), change.keyEnd());
     }
 }

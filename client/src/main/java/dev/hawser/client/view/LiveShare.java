@@ -31,16 +31,19 @@ final class LiveShare {
     /** Whether the application has been given the handle. */
     boolean handedOut;
 
+    private final long seed;
     private ShareCopy copy;
 
     /** Has the copy and, while a frame is staged, that frame's changes too. */
-    private ContentsEditor editor = new ContentsEditor(Pages.EMPTY);
+    private ContentsEditor editor;
 
     private boolean staging;
     private boolean stagedCatchUp;
     private boolean stagedDoubts;
 
-    LiveShare(ShareHandle handle) {
+    LiveShare(ShareHandle handle, long joinedAt) {
+        seed = joinedAt + handle.id();
+        editor = new ContentsEditor(Pages.EMPTY, seed);
         this.handle = handle;
         copy = ShareCopy.of(handle.name(), Pages.EMPTY);
     }
@@ -62,7 +65,7 @@ final class LiveShare {
     }
 
     void stageEmptyCopy() {
-        editor = new ContentsEditor(Pages.EMPTY);
+        editor = new ContentsEditor(Pages.EMPTY, seed);
         staging = true;
         stagedCatchUp = true;
     }
@@ -100,7 +103,7 @@ final class LiveShare {
     }
 
     void dropStaged() {
-        editor = new ContentsEditor(copy.pages());
+        editor = new ContentsEditor(copy.pages(), seed);
         endStaging();
     }
 

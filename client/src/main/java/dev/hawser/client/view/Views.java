@@ -31,6 +31,7 @@ public final class Views {
     /** A session's first message may have 16 KB. This leaves room for all but the token and the shares. */
     private static final int HELLO_BYTES = 16_000;
 
+    private final Loop loop;
     private final Connection connection;
     private final Inbox inbox;
     private final Listener listener;
@@ -56,6 +57,7 @@ public final class Views {
     private volatile View latest;
 
     public Views(Loop loop, Connection connection, Inbox inbox, Listener listener) {
+        this.loop = loop;
         this.connection = connection;
         this.inbox = inbox;
         this.listener = listener;
@@ -183,7 +185,7 @@ public final class Views {
     void join(int id, String name) {
         LiveShare share = byName.get(name);
         if (share == null) {
-            share = new LiveShare(new ShareHandle(id, name, this::close));
+            share = new LiveShare(new ShareHandle(id, name, this::close), loop.nowMicros());
             byId.put(id, share);
             byName.put(name, share);
         } else {

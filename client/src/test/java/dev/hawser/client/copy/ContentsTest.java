@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ContentsTest {
     private record Version(Contents contents, NavigableMap<Key, byte[]> model) {}
 
-    private final ContentsEditor editor = new ContentsEditor(Pages.EMPTY);
+    private final ContentsEditor editor = new ContentsEditor(Pages.EMPTY, 1);
     private final NavigableMap<Key, byte[]> model = new TreeMap<>();
     private final Random random = new Random(1);
 

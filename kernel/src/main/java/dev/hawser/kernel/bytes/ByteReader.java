@@ -11,8 +11,8 @@ import java.util.function.Function;
  * MalformedException}, and a length or count is believed only if the input could hold it.
  */
 public final class ByteReader {
-    private final byte[] array;
-    private final int end;
+    private byte[] array;
+    private int end;
     private int position;
     private long itemsAllowed = Long.MAX_VALUE;
 
@@ -24,6 +24,13 @@ public final class ByteReader {
         this.array = array;
         this.position = offset;
         this.end = offset + length;
+    }
+
+    /** Starts again, on a part of any array. */
+    public void startOn(byte[] bytes, int from, int to) {
+        array = bytes;
+        position = from;
+        end = to;
     }
 
     /** Limits the items of all lists still to be read. An item of two bytes can take fifty once it is decoded. */

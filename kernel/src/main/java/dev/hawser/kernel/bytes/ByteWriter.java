@@ -71,6 +71,11 @@ public final class ByteWriter {
         return writeVarint(bytes.length).writeRaw(bytes);
     }
 
+    /** Writes a part of an array after its length. */
+    public ByteWriter writeBytes(byte[] bytes, int from, int to) {
+        return writeVarint(to - from).writeRaw(bytes, from, to - from);
+    }
+
     /** Writes the bytes after their length. */
     public ByteWriter writeSlice(Slice slice) {
         return writeVarint(slice.length()).writeRaw(slice.array(), slice.offset(), slice.length());
@@ -119,6 +124,17 @@ public final class ByteWriter {
     /** Returns what has been written so far, without copying. Later writes do not disturb it. */
     public Slice toSlice() {
         return new Slice(array, 0, size);
+    }
+
+    /** Returns the array whose first {@link #size} bytes have been written. */
+    public byte[] array() {
+        return array;
+    }
+
+    /** Starts again in the same array, which spoils whatever has been taken from this writer without copying. */
+    public ByteWriter clear() {
+        size = 0;
+        return this;
     }
 
     private void reserve(int length) {

@@ -2,7 +2,6 @@ package dev.hawser.kernel.keys;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -63,10 +62,6 @@ public final class Key implements Span, Comparable<Key> {
 
     public boolean isReserved() {
         return compareTo(RESERVED) >= 0;
-    }
-
-    public static boolean isReserved(Slice key) {
-        return key.length() > 0 && key.array()[key.offset()] == RESERVED.bytes[0];
     }
 
     @Override

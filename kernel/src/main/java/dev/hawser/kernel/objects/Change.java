@@ -3,7 +3,6 @@ package dev.hawser.kernel.objects;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ public sealed interface Change extends Write {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(1));
+            key.write(out.writeByte(ChangeCursor.PUT));
             out.writeBytes(object);
         }
     }
@@ -35,7 +34,7 @@ public sealed interface Change extends Write {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(2));
+            key.write(out.writeByte(ChangeCursor.DELETE));
         }
     }
 
@@ -48,7 +47,7 @@ public sealed interface Change extends Write {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(3));
+            key.write(out.writeByte(ChangeCursor.PATCH));
             out.writeBytes(fields);
         }
     }
@@ -62,28 +61,9 @@ public sealed interface Change extends Write {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(4));
+            key.write(out.writeByte(ChangeCursor.ADD));
             out.writeSigned(delta);
         }
-    }
-
-    /** Passes over an encoded change without copying anything, and returns its key. */
-    static Slice skim(ByteReader in) {
-        int kind = in.readByte();
-        Slice key = in.readSlice();
-        ByteReader.require(key.length() <= Key.MAX_DERIVED_BYTES, "a key is too long");
-        switch (kind) {
-            case 1, 3 -> in.skipBytes();
-            case 2 -> {}
-            case 4 -> in.readSigned();
-            default -> throw new MalformedException("a write stands where only a change may");
-        }
-        return key;
-    }
-
-    /** Tells whether an encoded change is a patch or an add, whose result depends on the object before. */
-    static boolean isPartial(Slice change) {
-        return change.array()[change.offset()] >= 3;
     }
 
     static Change read(ByteReader in) {
