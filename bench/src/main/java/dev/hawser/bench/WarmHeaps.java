@@ -23,6 +23,9 @@ final class WarmHeaps {
     private static final int SERVER_BASE_MIB = 2048;
     private static final int SERVER_KIB_PER_CONTAINER = 6;
 
+    /** More would finish sooner, but take the cores that the run needs in the meantime. */
+    private static final int COLLECTOR_THREADS = 2;
+
     private final long serverMib;
     private final boolean suitable;
     private final List<String> options;
@@ -48,7 +51,9 @@ final class WarmHeaps {
     }
 
     List<String> forDrivers(List<String> given) {
-        return appliesBeside(given) ? join(options, given) : given;
+        return appliesBeside(given)
+                ? join(join(options, List.of("-XX:ConcGCThreads=" + COLLECTOR_THREADS)), given)
+                : given;
     }
 
     /** Whoever names a collector gets only what they ask for. */

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
 /** An installed JDK. The {@code hawser} script chooses and sets one up by the same rules. */
 public record Jdk(Path home, int version) {
     static final String ZGC = "-XX:+UseZGC";
+    private static final String GENERATIONAL = "-XX:ShenandoahGCMode=generational";
     static final List<String> SHENANDOAH =
-            List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational", "-XX:+UseCompactObjectHeaders");
+            List.of("-XX:+UseShenandoahGC", GENERATIONAL, "-XX:+UseCompactObjectHeaders");
 
     private static final Pattern VERSION = Pattern.compile("^JAVA_VERSION=\"(\\d+)", Pattern.MULTILINE);
 
@@ -48,13 +49,15 @@ public record Jdk(Path home, int version) {
 
     /**
      * Returns options that claim the whole heap at the start, in huge pages, or none if that cannot be had here. ZGC keeps
-     * its heap in shared memory, for which Linux mostly has huge pages off.
+     * its heap in shared memory, for which Linux mostly has huge pages off. They suit clients: copies of shares are cheap
+     * to trace, and their pages live too long for a young generation and too short for an old one.
      */
     public List<String> warmHeapOptions() {
         if (!hasShenandoah() || HugePages.ofThisMachine() == HugePages.NEVER) {
             return List.of();
         }
         var options = new ArrayList<>(SHENANDOAH);
+        options.remove(GENERATIONAL);
         options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
         return options;
     }
