@@ -1,5 +1,7 @@
 package dev.hawser.client;
 
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -22,7 +24,10 @@ final class ScriptedGateway implements Dialer {
     final List<String> dialled = new ArrayList<>();
     final Set<String> down = new HashSet<>();
     final Set<String> frozen = new HashSet<>();
-    final List<byte[]> linkMessages = new ArrayList<>();
+    /** The addresses at which another script answers. */
+final Map<String, ScriptedGateway> others = new HashMap<>();
+
+final List<byte[]> linkMessages = new ArrayList<>();
     List<String> advertised = List.of();
     List<Integer> unavailable = List.of();
     boolean answering = true;
@@ -39,7 +44,9 @@ final class ScriptedGateway implements Dialer {
 
     @Override
     public Link dial(String address, Link.Listener listener) {
-        dialled.add(address);
+        ScriptedGateway other = others.get(address);
+if (other != null) { return other.dial(address, listener); }
+dialled.add(address);
         var link = new ScriptedLink(address, listener);
         current = link;
         if (down.contains(address)) {
@@ -55,7 +62,9 @@ final class ScriptedGateway implements Dialer {
         loop.settle();
     }
 
-    void breakLink() {
+    boolean isLinked() { return current != null && current.open; }
+
+void breakLink() {
         link().open = false;
         link().listener.onClosed("reset");
         loop.settle();

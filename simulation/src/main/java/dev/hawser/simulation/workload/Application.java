@@ -1,5 +1,6 @@
 package dev.hawser.simulation.workload;
 
+import dev.hawser.simulation.model.MapSubject;
 import dev.hawser.SharedCounter;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
@@ -43,9 +44,7 @@ public final class Application {
         this.watcherLoop = client.process().newLoop("watcher", (int) dice.scaled(100, 300_000));
         client.loop().execute(() -> {
             open(dice.some(dice.chance(0.5) ? mix.shares().size() : dice.between(1, 3), mix.shares()));
-            toggleWatch();
-            act();
-        });
+            toggleWatch(); act(); if (mix.scramble()) { rewriteHotObject(); } });
     }
 
     public SimulatedClient client() {
@@ -90,7 +89,20 @@ public final class Application {
         });
     }
 
-    /** Straight after a commit, some process touches what it touched. That is when real time has most to say. */
+    private void rewriteHotObject() {
+if (stopped) { return; }
+Runnable again = () -> client.loop().schedule(dice.scaled(1_000, 150_000), this::rewriteHotObject);
+String share = mix.shares().get(0);
+if (client.openShares().contains(share)) {
+Plan plan = Plan.of(List.of(new MapSubject(share).increment(0)));
+audit.start(client, plan, TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(2))).ended().thenRun(again);
+} else {
+if (!opening.contains(share)) { open(List.of(share)); }
+again.run();
+}
+}
+
+/** Straight after a commit, some process touches what it touched. That is when real time has most to say. */
     private void followUp(Plan plan) {
         if (stopped || !dice.chance(0.3)) {
             return;

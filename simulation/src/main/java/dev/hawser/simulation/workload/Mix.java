@@ -17,8 +17,9 @@ import java.util.List;
  * @param listShare the chance that a transaction is about lists, and not about subjects alone
  * @param width the most shares that a transaction touches
  * @param burst the most transactions that a process starts at once
+ * @param scramble whether every process also keeps rewriting one hot object
  */
-public record Mix(List<String> shares, List<Integer> kinds, double listShare, int width, int burst, long thinkMicros) {
+public record Mix(List<String> shares, List<Integer> kinds, double listShare, int width, int burst, long thinkMicros, boolean scramble) {
     /** The map is the richest subject, so it comes up twice as often. Blobs are costly, and rare. */
     private static final List<Integer> COMMON_KINDS = List.of(0, 0, 1, 2, 3, 4);
 
@@ -26,7 +27,7 @@ public record Mix(List<String> shares, List<Integer> kinds, double listShare, in
     private static final long RUSH_PERIOD_MICROS = Micros.ofMillis(700);
     private static final long RUSH_MICROS = Micros.ofMillis(25);
 
-    public static Mix draw(Dice dice, List<String> shares) {
+    public static Mix draw(Dice dice, List<String> shares, boolean scramble) {
         int burst = dice.oneOf(1, 2, 4, 8);
         List<Integer> kinds = dice.some(dice.between(1, 3), COMMON_KINDS);
         if (dice.chance(0.05)) {
@@ -38,7 +39,7 @@ public record Mix(List<String> shares, List<Integer> kinds, double listShare, in
                 dice.oneOf(10, 50, 50, 90) / 100.0,
                 dice.oneOf(2, 2, 3, 5),
                 burst,
-                burst * dice.scaled(50_000, 200_000));
+                burst * dice.scaled(50_000, 200_000), scramble);
     }
 
     public List<Subject<?>> subjectsIn(Collection<String> some) {

@@ -1,0 +1,237 @@
+package dev.hawser.client;
+
+import org.junit.jupiter.api.BeforeEach;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.objects.Change;
+import java.util.concurrent.CompletableFuture;
+import dev.hawser.kernel.objects.Counter;
+import java.time.Duration;
+import dev.hawser.kernel.keys.Key;
+import java.util.List;
+import dev.hawser.Outcome;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.wire.Section;
+import org.junit.jupiter.api.Test;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The yard's slot is hot, and the client has a shortcut to its leader. */
+class ShortcutTest extends ClientStory {
+    private static final String LEADER = "leader:1";
+    private static final ToProcess HINT = new ToProcess.HotKey(YARD, Key.of("slot"), LEADER);
+
+    private final ScriptedGateway leader = new ScriptedGateway(loop);
+
+    @BeforeEach
+    void hearOfTheHotKey() {
+        gateway.others.put(LEADER, leader);
+        gateway.send(HINT);
+    }
+
+    @Test
+    void aShortcutResumesFromTheViewAndIsAlmostSilentWhileIdle() {
+        assertThat(leader.take(ToGateway.Hello.class))
+                .isEqualTo(new ToGateway.Hello(
+                        1, ScriptedGateway.CLUSTER, "", 100, List.of(YARD, BERTH), ToGateway.Hello.Role.SHORTCUT));
+
+        loop.passMillis(10_000);
+        assertThat(leader.takeAll(ToGateway.class)).hasSize(6).hasOnlyElementsOfType(ToGateway.Probe.class);
+
+        loop.passMillis(51_000);
+        assertThat(leader.isLinked()).as("after a minute without a hint").isFalse();
+    }
+
+    @Test
+    void theTurnIsAskedForAtOnceAndItsAttemptGoesTheSameWay() {
+        gateway.send(end(101));
+        var call = rewriteSlot("!");
+        assertThat(leader.take(ToGateway.Have.class).view()).isEqualTo(101);
+
+        leader.send(entry(YARD, 102, foreign(1), put("slot", "theirs")), end(102), HINT, grantOf(askedOf(leader)));
+        Attempt attempt = leader.take(ToGateway.Submit.class).attempt();
+        assertThat(attempt.snapshot()).isEqualTo(102);
+        leader.send(
+                new ToProcess.Committed(attempt.id(), attempt.number(), 103),
+                entry(YARD, 103, attempt.id(), put("slot", "theirs!")),
+                end(103));
+
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+        assertNothingSubmitted();
+        assertThat(gateway.take(ToGateway.Have.class).view()).isEqualTo(103);
+    }
+
+    @Test
+    void anEntryThatBothSessionsBringIsAppliedOnce() {
+        leader.send(add(101), add(102), end(102));
+        gateway.send(add(101), end(101));
+        assertThat(client.snapshot().time()).isEqualTo(102);
+
+        gateway.send(add(102), add(103), end(103));
+        leader.send(add(103), add(104), end(104));
+
+        assertThat(count()).isEqualTo(4);
+    }
+
+    @Test
+    void aFrameThatHasBeenOvertakenStillProvesTheAge() {
+        loop.passMillis(1_000);
+        leader.send(end(102));
+        assertThat(client.snapshot().age()).isGreaterThan(Duration.ofMillis(900));
+
+        gateway.send(new ToProcess.FrameEnd(101, gateway.lastProbe));
+
+        assertThat(client.snapshot().age()).isLessThan(Duration.ofMillis(300));
+    }
+
+    @Test
+    void aFrameAndItsGrantWaitForTheEndOfAMainFrame() {
+        rewriteSlot("!");
+        gateway.send(add(101));
+        leader.send(add(101), add(102), end(102), HINT, grantOf(askedOf(leader)));
+        assertThat(client.snapshot().time()).isEqualTo(100);
+
+        gateway.send(end(101));
+
+        assertThat(leader.take(ToGateway.Submit.class).attempt().snapshot()).isEqualTo(102);
+        assertThat(count()).isEqualTo(2);
+    }
+
+    @Test
+    void aCatchUpOnTheShortcutMovesTheTurnToTheMainSession() {
+        rewriteSlot("!");
+
+        leader.send(section(YARD, Section.Kind.NET_CHANGE, put("slot", "theirs")), end(102), grantOf(askedOf(leader)));
+
+        assertThat(leader.isLinked()).isFalse();
+        assertThat(client.snapshot().time()).isEqualTo(100);
+        assertThat(askedOf(gateway).request()).isEqualTo(2);
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void aCatchUpThatStartsBelowTheViewEndsTheMainSession() {
+        leader.send(entry(YARD, 102, foreign(1), put("slot", "new")), end(102));
+
+        gateway.send(section(YARD, Section.Kind.NET_CHANGE, put("slot", "old")), end(101));
+        loop.passMillis(200);
+
+        assertThat(gateway.take(ToGateway.Hello.class).view()).isEqualTo(102);
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("new");
+    }
+
+    @Test
+    void aShareJoinsNoLowerThanTheViewAndThenGetsANewShortcut() {
+        rewriteSlot("!");
+        leader.take(ToGateway.Hello.class);
+        leader.send(end(105));
+
+        var opening = client.openAsync(List.of("gate"));
+        loop.passMillis(500);
+        assertThat(leader.isLinked()).isFalse();
+        assertThat(gateway.take(ToGateway.Have.class).view()).isEqualTo(105);
+
+        gateway.send(
+                end(103),
+                new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(3)),
+                section(3, Section.Kind.FRESH_COPY),
+                entry(3, 104, foreign(1), put("lane", "open")),
+                end(105));
+        loop.passMillis(250);
+        assertThat(done(opening)).hasSize(1);
+        assertThat(read(client.snapshot(), "gate", "lane")).isEqualTo("open");
+        assertThat(leader.take(ToGateway.Hello.class).shares()).containsExactly(YARD, BERTH, 3);
+    }
+
+    @Test
+    void anAttemptIsSentAgainInTheMainSessionSoonAfterTheShortcutFallsSilent() {
+        Attempt attempt = submitByShortcut(rewriteSlot("!"));
+        leader.frozen.add(LEADER);
+
+        loop.passMillis(750);
+
+        assertThat(submitted().id()).isEqualTo(attempt.id());
+    }
+
+    @Test
+    void aRefusalByTheShortcutIsNotTheLastWord() {
+        var call = rewriteSlot("!");
+        Attempt attempt = submitByShortcut(call);
+
+        leader.send(new ToProcess.Refused(attempt.id(), attempt.number(), problem(Problem.Code.UNAVAILABLE)));
+        assertThat(submitted().id()).isEqualTo(attempt.id());
+        gateway.send(new ToProcess.Refused(attempt.id(), attempt.number(), problem(Problem.Code.OVERLOADED)));
+
+        assertThat(done(call)).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
+    void aShortcutThatLacksAShareIsNotUsed() {
+        leader.unavailable = List.of(BERTH);
+        loop.passMillis(2_000);
+
+        rewriteSlot("!");
+
+        askedOf(gateway);
+    }
+
+    @Test
+    void theShortcutFollowsTheLeader() {
+        var successor = new ScriptedGateway(loop);
+        gateway.others.put("successor:1", successor);
+
+        leader.send(new ToProcess.HotKey(YARD, Key.of("slot"), "successor:1"));
+        loop.passMillis(250);
+        rewriteSlot("!");
+
+        askedOf(successor);
+        assertThat(leader.isLinked()).isFalse();
+    }
+
+    @Test
+    void aGrantWithoutAHintShowsThatTheKeyHasCooled() {
+        loop.passMillis(1);
+        rewriteSlot("!");
+        leader.send(grantOf(askedOf(leader)));
+        commit(leader.take(ToGateway.Submit.class).attempt(), 101);
+
+        rewriteSlot("?");
+
+        assertThat(submitted().rank()).isZero();
+    }
+
+    @Test
+    void aClientThatLearnsNoGatewaysDialsNone() {
+        client.close();
+        start(List.of("a:1"), false).openAsync(List.of("yard"));
+        leader.dialled.clear();
+
+        gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(YARD)), end(100), HINT);
+        loop.passMillis(1_000);
+
+        assertThat(leader.dialled).isEmpty();
+    }
+
+    private Attempt submitByShortcut(CompletableFuture<?> call) {
+        leader.send(HINT, grantOf(askedOf(leader)));
+        assertThat(call).isNotDone();
+        return leader.take(ToGateway.Submit.class).attempt();
+    }
+
+    private long count() {
+        return Counter.valueOf(Raw.reader(client.snapshot(), "berth").get(Key.of("count")));
+    }
+
+    private static ToProcess add(long time) {
+        return entry(BERTH, time, foreign(time), new Change.Add(Key.of("count"), 1));
+    }
+
+    private static ToGateway.AskTurn askedOf(ScriptedGateway asked) {
+        return asked.take(ToGateway.AskTurn.class);
+    }
+
+    private static ToProcess grantOf(ToGateway.AskTurn ask) {
+        return new ToProcess.TurnGranted(ask.id(), ask.request(), 7);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.hawser.server.gateway;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import java.util.List;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.ShareEntry;
+import org.junit.jupiter.api.Test;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.objects.TxId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ShortcutSessionTest {
+    private static final Key HOT = Key.of("k");
+
+    private final Scene scene = new Scene();
+    private final ShareEntry yard = scene.yard;
+    private final ScriptedProcess main = scene.process(yard);
+    private final ScriptedProcess shortcut = main.fork(ToGateway.Hello.Role.SHORTCUT);
+
+    @Test
+    void aShortcutGetsNoFramesOnTheBeat() {
+        scene.first.commit(yard, Scene.add("k", 1));
+        scene.runMillis(1_000);
+
+        assertThat(main.counters(yard)).containsEntry("k", 1L);
+        assertThat(shortcut.take(ToProcess.FrameEnd.class)).isEmpty();
+    }
+
+    @Test
+    void aGrantBringsOnlyWhatTheProcessLacks() {
+        scene.first.commit(yard, Scene.add("k", 1));
+        scene.runMillis(100);
+        shortcut.say(new ToGateway.Have(main.view));
+        TxId id = ask(shortcut);
+
+        long latest = scene.first.commit(yard, Scene.add("k", 1));
+        scene.first.tell(new ToLane.TurnReady(id, 1, 1, latest));
+
+        shortcut.takeOne(ToProcess.TurnGranted.class);
+        assertThat(shortcut.entryTimes).containsExactly(latest);
+    }
+
+    @Test
+    void aGrantNeedsNoFrameOnceTheProcessHasTheViewFromElsewhere() {
+        scene.settle();
+        TxId id = ask(shortcut);
+        long undecided = scene.first.prepare(yard);
+        scene.first.tell(new ToLane.TurnReady(id, 1, 1, undecided));
+        assertThat(shortcut.take(ToProcess.TurnGranted.class)).isEmpty();
+
+        shortcut.say(new ToGateway.Have(undecided));
+
+        shortcut.takeOne(ToProcess.TurnGranted.class);
+    }
+
+    @Test
+    void aShareJoinsNoLowerThanTheViewThatTheProcessHasAndThatMovesNoClock() {
+        long ahead = scene.clock.now() + Micros.ofMillis(500);
+        main.say(new ToGateway.Have(ahead));
+        main.askToOpen(scene.berth);
+        scene.runMillis(100);
+        assertThat(scene.clock.now()).isLessThan(ahead);
+        assertThat(main.holds(scene.berth)).isFalse();
+
+        scene.runMillis(500);
+
+        assertThat(main.holds(scene.berth)).isTrue();
+        assertThat(main.view).isGreaterThanOrEqualTo(ahead);
+    }
+
+    @Test
+    void aViewFromTheFarFutureEndsTheSession() {
+        main.say(new ToGateway.Have(Long.MAX_VALUE));
+
+        assertThat(main.goodbye()).isEqualTo(Problem.Code.MALFORMED);
+    }
+
+    @Test
+    void aHintNamesTheLeadersGatewayInThePacketOfTheGrant() {
+        TxId id = ask(main);
+        main.packets.clear();
+
+        scene.first.tell(new ToLane.HotKey(id, yard.id(), HOT));
+        scene.first.tell(new ToLane.TurnReady(id, 1, 1, 0));
+
+        assertThat(main.packets).hasSize(1);
+        assertThat(main.takeOne(ToProcess.HotKey.class)).isEqualTo(new ToProcess.HotKey(yard.id(), HOT, "server11"));
+    }
+
+    private TxId ask(ScriptedProcess asker) {
+        TxId id = scene.newId(0);
+        var claim = new Claim(yard.id(), HOT, Claim.Mode.WRITE);
+        asker.say(new ToGateway.AskTurn(id, 1, 0, Micros.ofSeconds(1), "test", List.of(claim)));
+        return id;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.hawser.server.store.turns;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import java.util.List;
+import dev.hawser.kernel.runtime.Micros;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.kernel.objects.TxId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class HotKeysTest {
+    private final HotKeys hotKeys = new HotKeys(Micros.ofMillis(50));
+    private long nowMicros;
+
+    @Test
+    void aKeyThatIsHandedOnOftenIsHotUntilThatStops() {
+        for (int turn = 0; turn < 20; turn++) {
+            grantAfter(10, turn, "header");
+        }
+        assertThat(grantAfter(10, 20, "header")).extracting(ToLane.HotKey::key).containsExactly(Key.of("header"));
+
+        assertThat(grantAfter(1_000, 21, "header")).isEmpty();
+    }
+
+    @Test
+    void manyTurnsOnScatteredKeysMakeNoneHot() {
+        var random = new Random(1);
+        for (int turn = 0; turn < 10_000; turn++) {
+            assertThat(grantAfter(1, turn, "entry" + random.nextInt(256))).isEmpty();
+        }
+    }
+
+    @Test
+    void oneProcessCannotKeepAKeyHotByItself() {
+        for (int turn = 0; turn < 100; turn++) {
+            assertThat(grantAfter(1, 7, "header")).isEmpty();
+        }
+    }
+
+    private List<ToLane.HotKey> grantAfter(long millis, long origin, String key) {
+        nowMicros += Micros.ofMillis(millis);
+        var claim = new Claim(1, Key.of(key), Claim.Mode.WRITE);
+        var turn = new ToGroup.QueueForTurn(0, new TxId(0, origin, nowMicros), 1, nowMicros, 0, "", List.of(claim));
+        return hotKeys.onGrant(turn, nowMicros);
+    }
+}
