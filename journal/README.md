@@ -24,6 +24,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
 | [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
+| [shortcut](shortcut.md) | How can a turn skip its gateway, and the process still have one view? |
 | [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |
 | **Speed on one machine** | |
 | [baseline](baseline.md) | How fast was the first whole version? |

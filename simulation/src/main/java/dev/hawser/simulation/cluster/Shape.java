@@ -46,7 +46,12 @@ public record Shape(
                 ReplicationSettings.tiny());
     }
 
-    /** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */
+    /** Returns the same cluster with a gateway on every store, and none apart. */
+public Shape withGatewaysOnStores() {
+return new Shape(replicas, stores, 0, groups, loops, latencyMicros, diskLagMicros, clockTickMicros, congestedBytes, store, gateway, replication);
+}
+
+/** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */
     public static Shape draw(Dice dice) {
         int replicas = dice.oneOf(1, 3, 3, 3, 3, 5);
         return new Shape(

@@ -46,9 +46,11 @@ final class Scenario {
         }
     }
 
-    Scenario(int replicas, int stores, int groups) {
+    Scenario(int replicas, int stores, int groups) { this(Shape.plain(replicas, stores, groups)); }
+
+Scenario(Shape shape) {
         var dice = new Dice(1);
-        cluster = new SimulatedCluster(Shape.plain(replicas, stores, groups), dice.fork(), new Timeline(null));
+        cluster = new SimulatedCluster(shape, dice.fork(), new Timeline(null));
         cluster.meshes().tap((from, to, parcel) -> {
             for (Message message : Wiretap.unpack(to, parcel)) {
                 if (message instanceof ToHub.Feed feed) {
@@ -57,7 +59,7 @@ final class Scenario {
             }
             return true;
         });
-        stage = Stage.set(cluster, groups, dice);
+        stage = Stage.set(cluster, shape.groups(), dice);
         audit = stage.audit();
         shares = stage.shares();
     }
