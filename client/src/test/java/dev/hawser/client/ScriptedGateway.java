@@ -1,7 +1,5 @@
 package dev.hawser.client;
 
-import java.util.Map;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -11,8 +9,10 @@ import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +25,9 @@ final class ScriptedGateway implements Dialer {
     final Set<String> down = new HashSet<>();
     final Set<String> frozen = new HashSet<>();
     /** The addresses at which another script answers. */
-final Map<String, ScriptedGateway> others = new HashMap<>();
+    final Map<String, ScriptedGateway> others = new HashMap<>();
 
-final List<byte[]> linkMessages = new ArrayList<>();
+    final List<byte[]> linkMessages = new ArrayList<>();
     List<String> advertised = List.of();
     List<Integer> unavailable = List.of();
     boolean answering = true;
@@ -45,8 +45,10 @@ final List<byte[]> linkMessages = new ArrayList<>();
     @Override
     public Link dial(String address, Link.Listener listener) {
         ScriptedGateway other = others.get(address);
-if (other != null) { return other.dial(address, listener); }
-dialled.add(address);
+        if (other != null) {
+            return other.dial(address, listener);
+        }
+        dialled.add(address);
         var link = new ScriptedLink(address, listener);
         current = link;
         if (down.contains(address)) {
@@ -62,9 +64,11 @@ dialled.add(address);
         loop.settle();
     }
 
-    boolean isLinked() { return current != null && current.open; }
+    boolean isLinked() {
+        return current != null && current.open;
+    }
 
-void breakLink() {
+    void breakLink() {
         link().open = false;
         link().listener.onClosed("reset");
         loop.settle();

@@ -1,21 +1,22 @@
 package dev.hawser.client;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.objects.Change;
-import java.util.concurrent.CompletableFuture;
-import dev.hawser.kernel.objects.Counter;
-import java.time.Duration;
-import dev.hawser.kernel.keys.Key;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.Outcome;
-import dev.hawser.kernel.wire.Problem;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Section;
-import org.junit.jupiter.api.Test;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The yard's slot is hot, and the client has a shortcut to its leader. */
 class ShortcutTest extends ClientStory {

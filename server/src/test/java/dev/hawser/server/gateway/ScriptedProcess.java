@@ -104,15 +104,19 @@ final class ScriptedProcess implements Link {
     }
 
     /** Comes back in a new session, with the copies and the view of this one. */
-    ScriptedProcess resume() { disconnect(); return fork(ToGateway.Hello.Role.ORDINARY); }
+    ScriptedProcess resume() {
+        disconnect();
+        return fork(ToGateway.Hello.Role.ORDINARY);
+    }
 
-/** Starts one more session, with the copies and the view of this one. */
-ScriptedProcess fork(ToGateway.Hello.Role role) { var next = new ScriptedProcess(scene);
+    /** Starts one more session, with the copies and the view of this one. */
+    ScriptedProcess fork(ToGateway.Hello.Role role) {
+        var next = new ScriptedProcess(scene);
         next.view = view;
         copies.forEach((share, copy) -> next.copies.put(share, new TreeMap<>(copy)));
-        next.post(
-                new ToGateway.Hello(ToGateway.VERSION, ScriptedCatalog.CLUSTER, "", view, List.copyOf(copies.keySet()), role)
-                        .encode());
+        next.post(new ToGateway.Hello(
+                        ToGateway.VERSION, ScriptedCatalog.CLUSTER, "", view, List.copyOf(copies.keySet()), role)
+                .encode());
         return next;
     }
 

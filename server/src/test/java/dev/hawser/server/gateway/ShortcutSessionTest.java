@@ -1,17 +1,18 @@
 package dev.hawser.server.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
-import java.util.List;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
-import dev.hawser.server.directory.ShareEntry;
-import org.junit.jupiter.api.Test;
 import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.server.peers.ToLane;
 import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.kernel.objects.TxId;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToLane;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ShortcutSessionTest {
     private static final Key HOT = Key.of("k");

@@ -23,7 +23,7 @@ public final class Turmoil {
         SimulatedCluster cluster = stage.cluster();
         stage.planShares(dice.between(0, 1));
         // A scramble is there for the shortcuts, which take stores that are gateways too.
-Mix mix = Mix.draw(dice, stage.shares(), cluster.shape().gatewaysApart() == 0 && dice.chance(0.3));
+        Mix mix = Mix.draw(dice, stage.shares(), cluster.shape().gatewaysApart() == 0 && dice.chance(0.3));
         stage.timeline().note(() -> "act: turmoil, with " + mix);
         var crowd = new Crowd(cluster, stage.audit(), mix, dice.fork());
         for (int left = dice.between(2, 5); left > 0; left--) {

@@ -47,11 +47,23 @@ public record Shape(
     }
 
     /** Returns the same cluster with a gateway on every store, and none apart. */
-public Shape withGatewaysOnStores() {
-return new Shape(replicas, stores, 0, groups, loops, latencyMicros, diskLagMicros, clockTickMicros, congestedBytes, store, gateway, replication);
-}
+    public Shape withGatewaysOnStores() {
+        return new Shape(
+                replicas,
+                stores,
+                0,
+                groups,
+                loops,
+                latencyMicros,
+                diskLagMicros,
+                clockTickMicros,
+                congestedBytes,
+                store,
+                gateway,
+                replication);
+    }
 
-/** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */
+    /** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */
     public static Shape draw(Dice dice) {
         int replicas = dice.oneOf(1, 3, 3, 3, 3, 5);
         return new Shape(

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.workload;
 
-import dev.hawser.simulation.model.MapSubject;
 import dev.hawser.SharedCounter;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
@@ -9,6 +8,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.model.MapSubject;
 import dev.hawser.simulation.world.Dice;
 import java.time.Duration;
 import java.util.HashSet;
@@ -44,7 +44,12 @@ public final class Application {
         this.watcherLoop = client.process().newLoop("watcher", (int) dice.scaled(100, 300_000));
         client.loop().execute(() -> {
             open(dice.some(dice.chance(0.5) ? mix.shares().size() : dice.between(1, 3), mix.shares()));
-            toggleWatch(); act(); if (mix.scramble()) { rewriteHotObject(); } });
+            toggleWatch();
+            act();
+            if (mix.scramble()) {
+                rewriteHotObject();
+            }
+        });
     }
 
     public SimulatedClient client() {
@@ -90,19 +95,25 @@ public final class Application {
     }
 
     private void rewriteHotObject() {
-if (stopped) { return; }
-Runnable again = () -> client.loop().schedule(dice.scaled(1_000, 150_000), this::rewriteHotObject);
-String share = mix.shares().get(0);
-if (client.openShares().contains(share)) {
-Plan plan = Plan.of(List.of(new MapSubject(share).increment(0)));
-audit.start(client, plan, TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(2))).ended().thenRun(again);
-} else {
-if (!opening.contains(share)) { open(List.of(share)); }
-again.run();
-}
-}
+        if (stopped) {
+            return;
+        }
+        Runnable again = () -> client.loop().schedule(dice.scaled(1_000, 150_000), this::rewriteHotObject);
+        String share = mix.shares().get(0);
+        if (client.openShares().contains(share)) {
+            Plan plan = Plan.of(List.of(new MapSubject(share).increment(0)));
+            audit.start(client, plan, TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(2)))
+                    .ended()
+                    .thenRun(again);
+        } else {
+            if (!opening.contains(share)) {
+                open(List.of(share));
+            }
+            again.run();
+        }
+    }
 
-/** Straight after a commit, some process touches what it touched. That is when real time has most to say. */
+    /** Straight after a commit, some process touches what it touched. That is when real time has most to say. */
     private void followUp(Plan plan) {
         if (stopped || !dice.chance(0.3)) {
             return;

@@ -19,7 +19,14 @@ import java.util.List;
  * @param burst the most transactions that a process starts at once
  * @param scramble whether every process also keeps rewriting one hot object
  */
-public record Mix(List<String> shares, List<Integer> kinds, double listShare, int width, int burst, long thinkMicros, boolean scramble) {
+public record Mix(
+        List<String> shares,
+        List<Integer> kinds,
+        double listShare,
+        int width,
+        int burst,
+        long thinkMicros,
+        boolean scramble) {
     /** The map is the richest subject, so it comes up twice as often. Blobs are costly, and rare. */
     private static final List<Integer> COMMON_KINDS = List.of(0, 0, 1, 2, 3, 4);
 
@@ -39,7 +46,8 @@ public record Mix(List<String> shares, List<Integer> kinds, double listShare, in
                 dice.oneOf(10, 50, 50, 90) / 100.0,
                 dice.oneOf(2, 2, 3, 5),
                 burst,
-                burst * dice.scaled(50_000, 200_000), scramble);
+                burst * dice.scaled(50_000, 200_000),
+                scramble);
     }
 
     public List<Subject<?>> subjectsIn(Collection<String> some) {

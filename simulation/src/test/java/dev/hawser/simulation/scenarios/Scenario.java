@@ -46,9 +46,11 @@ final class Scenario {
         }
     }
 
-    Scenario(int replicas, int stores, int groups) { this(Shape.plain(replicas, stores, groups)); }
+    Scenario(int replicas, int stores, int groups) {
+        this(Shape.plain(replicas, stores, groups));
+    }
 
-Scenario(Shape shape) {
+    Scenario(Shape shape) {
         var dice = new Dice(1);
         cluster = new SimulatedCluster(shape, dice.fork(), new Timeline(null));
         cluster.meshes().tap((from, to, parcel) -> {

@@ -1,18 +1,19 @@
 package dev.hawser.simulation.scenarios;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.objects.LogEntry;
-import java.util.Map;
-import dev.hawser.kernel.wire.Message;
-import dev.hawser.simulation.cluster.Shape;
-import org.junit.jupiter.api.Test;
-import dev.hawser.kernel.wire.ToGateway;
-import java.util.TreeMap;
-import dev.hawser.simulation.cluster.Wiretap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** A crowd that is spread over three gateways fights over one object, whose leader is on one of them. */
 class StormByShortcutTest {
     private final Scenario story = new Scenario(Shape.plain(3, 3, 2).withGatewaysOnStores());
@@ -23,7 +24,8 @@ class StormByShortcutTest {
     @BeforeEach
     void startStorm() {
         crowd.repeat("reschedule", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
-        story.passMillis(1_000); crowd.resetScore();
+        story.passMillis(1_000);
+        crowd.resetScore();
         story.cluster.links().setTap(this::count);
     }
 
@@ -32,7 +34,6 @@ class StormByShortcutTest {
         story.passMillis(1_000);
 
         assertThat(attemptsByServer).containsOnlyKeys(leadersHost());
-        System.out.println("XX " + crowd + " " + entriesSent / (60.0 * crowd.commits()));
         assertThat(entriesSent).isLessThan(crowd.commits() * crowd.all.size() * 3L / 2);
     }
 
@@ -45,7 +46,6 @@ class StormByShortcutTest {
         crowd.finish();
 
         assertThat(attemptsByServer).containsOnlyKeys(leadersHost());
-        System.out.println("XX " + crowd);
         assertThat(crowd.longestWaitMillis()).isLessThan(2_000);
     }
 

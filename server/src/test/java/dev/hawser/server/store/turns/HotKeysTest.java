@@ -1,15 +1,16 @@
 package dev.hawser.server.store.turns;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
-import java.util.List;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
-import dev.hawser.kernel.objects.TxId;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 class HotKeysTest {
     private final HotKeys hotKeys = new HotKeys(Micros.ofMillis(50));
