@@ -34,7 +34,7 @@ class StormByShortcutTest {
         story.passMillis(1_000);
 
         assertThat(attemptsByServer).containsOnlyKeys(leadersHost());
-        assertThat(entriesSent).isLessThan(crowd.commits() * crowd.all.size() * 3L / 2);
+        assertThat(entriesSent).isLessThan(3L * crowd.commits() * crowd.all.size() / 2);
     }
 
     @Test
