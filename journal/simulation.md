@@ -85,6 +85,9 @@ by hand, on slightly later code than the others.
 | 24. A restarted replica votes at once | 38 | never ready (earlier: lost commit) |
 | 25. Four voters commit on two | **none in 1,500** | only replication's `MovingTest` catches it |
 | 26. A net change from behind the horizon | 12 | model: replay differs |
+| 31. Merging a shortcut's frames trims too much | 1 | divergent reads |
+| 32. An open does not say how far a shortcut has got | 221 | the client's own invariant |
+| 33. A catch-up is applied below the view | 365 | model: replay differs |
 
 ### What the survivors taught
 
