@@ -5,7 +5,10 @@ import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The mapping of one Java type. Immutable once built. */
@@ -49,6 +52,14 @@ interface Codec {
 
     default byte[] encodeNullable(@Nullable Object value) {
         return value == null ? Values.NULL : encode(value);
+    }
+
+    default List<byte[]> encodeEach(Collection<?> values) {
+        List<byte[]> encoded = new ArrayList<>(values.size());
+        for (Object value : values) {
+            encoded.add(encodeNullable(value));
+        }
+        return encoded;
     }
 
     default @Nullable Object decodeNullable(Slice value) {

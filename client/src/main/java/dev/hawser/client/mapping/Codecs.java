@@ -13,6 +13,10 @@ import java.util.Set;
 
 /** Builds the codec of a class and of all that it holds or refers to, so that an unsupported type fails before any write. */
 final class Codecs {
+    private static final List<Class<?>> GENERIC_TYPES =
+            List.of(List.class, Set.class, Map.class, Optional.class, Ref.class);
+
+    /** The records met so far, so that one which holds its own type ends the recursion. */
     private final Map<Class<?>, RecordCodec> records = new HashMap<>();
 
     private Codecs() {}
@@ -71,7 +75,7 @@ final class Codecs {
     }
 
     private static String adviceFor(Class<?> type) {
-        if (List.of(List.class, Set.class, Map.class, Optional.class, Ref.class).contains(type)) {
+        if (GENERIC_TYPES.contains(type)) {
             return "Make it a component of a record, with its type arguments.";
         }
         if (type.isArray()) {

@@ -14,14 +14,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a list's elements in order. */
-record ListCodec(Codec element) implements Codec {
+record ListCodec(Codec element) implements ContainerCodec {
     @Override
     public byte[] encode(Object value) {
-        List<byte[]> parts = new ArrayList<>();
-        for (Object item : (List<?>) value) {
-            parts.add(element.encodeNullable(item));
-        }
-        return Values.ofParts(Tag.LIST, parts);
+        return Values.ofParts(Tag.LIST, element.encodeEach((List<?>) value));
     }
 
     @Override
@@ -39,11 +35,6 @@ record ListCodec(Codec element) implements Codec {
     }
 
     @Override
-    public boolean omitsNull() {
-        return false;
-    }
-
-    @Override
     public boolean evolves() {
         return element.evolves();
     }
@@ -55,15 +46,13 @@ record ListCodec(Codec element) implements Codec {
     @Override
     public byte[] restoreUnknown(byte[] stored, byte[] fresh) {
         Map<byte[], Deque<byte[]>> storedByRewritten = new TreeMap<>(Arrays::compareUnsigned);
-        for (Slice part : Values.toParts(Tag.LIST, Slice.of(stored))) {
-            byte[] item = Values.copy(part);
+        for (byte[] item : Values.copyParts(Tag.LIST, stored)) {
             storedByRewritten
                     .computeIfAbsent(element.rewrite(item), rewritten -> new ArrayDeque<>())
                     .add(item);
         }
         List<byte[]> parts = new ArrayList<>();
-        for (Slice part : Values.toParts(Tag.LIST, Slice.of(fresh))) {
-            byte[] item = Values.copy(part);
+        for (byte[] item : Values.copyParts(Tag.LIST, fresh)) {
             Deque<byte[]> originals = storedByRewritten.get(item);
             parts.add(originals == null || originals.isEmpty() ? item : originals.remove());
         }

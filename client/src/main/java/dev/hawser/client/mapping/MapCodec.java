@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a map's entries in the order of their keys' bytes. An entry under an unknown enum constant is hidden, and kept. */
-record MapCodec(Codec keys, Codec values) implements Codec {
+record MapCodec(Codec keys, Codec values) implements ContainerCodec {
     @Override
     public byte[] encode(Object value) {
         NavigableMap<byte[], byte[]> pairs = Values.newPairs();
@@ -37,11 +37,6 @@ record MapCodec(Codec keys, Codec values) implements Codec {
     @Override
     public Object whenMissing() {
         return Map.of();
-    }
-
-    @Override
-    public boolean omitsNull() {
-        return false;
     }
 
     @Override

@@ -96,14 +96,15 @@ public final class ObjectMapper<T> {
         requireValue(value);
         boolean read = share.hasRead(key);
         byte[] stored = read || hasEvolvingFields ? share.peek(key) : null;
-        if (!(codec instanceof RecordCodec record)) {
-            if (stored == null || !Arrays.equals(rewrite(stored), encode(value))) {
-                share.write(new Change.Put(key, encode(value)));
-            }
-        } else if (read && stored == null) {
-            share.write(new Change.Put(key, encode(value)));
-        } else {
+        boolean knownAbsent = read && stored == null;
+        if (codec instanceof RecordCodec record && !knownAbsent) {
             patch(share, key, record, value, stored == null ? Fields.NONE : stored, read);
+            return;
+        }
+        byte[] object = encode(value);
+        // A plain value that is written back as it was read may stand for an enum constant that this version lacks.
+        if (stored == null || !Arrays.equals(rewrite(stored), object)) {
+            share.write(new Change.Put(key, object));
         }
     }
 

@@ -4,21 +4,19 @@ import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a set's elements in the order of their bytes. An enum constant that this version lacks is hidden, and kept. */
-record SetCodec(Codec element) implements Codec {
+record SetCodec(Codec element) implements ContainerCodec {
     @Override
     public byte[] encode(Object value) {
-        Set<byte[]> parts = new TreeSet<>(Arrays::compareUnsigned);
-        for (Object item : (Set<?>) value) {
-            parts.add(element.encodeNullable(item));
-        }
-        return Values.ofParts(Tag.SET, parts);
+        return Values.ofParts(Tag.SET, sorted(element.encodeEach((Set<?>) value)));
     }
 
     @Override
@@ -38,25 +36,18 @@ record SetCodec(Codec element) implements Codec {
     }
 
     @Override
-    public boolean omitsNull() {
-        return false;
-    }
-
-    @Override
     public boolean evolves() {
         return element.evolves();
     }
 
+    /** An element that is still there keeps its stored form, and so does one that the application never saw. */
     @Override
     public byte[] restoreUnknown(byte[] stored, byte[] fresh) {
-        Set<byte[]> wanted = new TreeSet<>(Arrays::compareUnsigned);
-        Values.toParts(Tag.SET, Slice.of(fresh)).forEach(part -> wanted.add(Values.copy(part)));
-        Set<byte[]> added = new TreeSet<>(Arrays::compareUnsigned);
-        added.addAll(wanted);
-        Set<byte[]> parts = new TreeSet<>(Arrays::compareUnsigned);
-        for (Slice part : Values.toParts(Tag.SET, Slice.of(stored))) {
-            byte[] item = Values.copy(part);
-            if (!element.knows(part)) {
+        Set<byte[]> wanted = sorted(Values.copyParts(Tag.SET, fresh));
+        Set<byte[]> added = sorted(wanted);
+        Set<byte[]> parts = sorted(List.of());
+        for (byte[] item : Values.copyParts(Tag.SET, stored)) {
+            if (!element.knows(Slice.of(item))) {
                 parts.add(item);
                 continue;
             }
@@ -68,5 +59,11 @@ record SetCodec(Codec element) implements Codec {
         }
         parts.addAll(added);
         return Values.ofParts(Tag.SET, parts);
+    }
+
+    private static Set<byte[]> sorted(Collection<byte[]> parts) {
+        Set<byte[]> sorted = new TreeSet<>(Arrays::compareUnsigned);
+        sorted.addAll(parts);
+        return sorted;
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.kernel.runtime;
 
+/** Carries out {@link Loop#every}. */
 final class RepeatingTimer implements Timer {
     private final Loop loop;
     private final long periodMicros;
