@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param violation what went wrong, or null if nothing did
  * @param fingerprint sums up every message and its moment
+ * @param events how much was scheduled, on which two runs of one seed must agree as well
  */
 public record Verdict(
         long seed,

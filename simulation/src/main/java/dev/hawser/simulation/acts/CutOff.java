@@ -5,12 +5,13 @@ import dev.hawser.checker.history.Fate;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.workload.Job;
 import dev.hawser.simulation.workload.Plan;
+import dev.hawser.simulation.world.Direction;
 import dev.hawser.simulation.world.Violation;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * A process is cut off, or its gateway is. From two seconds later on it is never left wondering: its commits are
@@ -34,7 +35,7 @@ public final class CutOff {
                 cluster.shape().minority() > 0 || cluster.stores().stream().noneMatch(cluster.gateways()::contains);
         boolean behindGateway = gatewaysAreSpare && stage.dice().chance(0.5);
         String host = behindGateway ? cluster.links().peerOf(client.name()).orElseThrow() : client.name();
-        Runnable mend = cut(host, other -> other.startsWith("server"));
+        Runnable mend = cutFromServers(host);
         stage.timeline().runFor(NOTICE_MICROS);
 
         Plan plan = Plan.appending(stage.audit().lists().inUse(stage.shares()));
@@ -57,13 +58,9 @@ public final class CutOff {
         new Recovery(stage).play(List.of(client));
     }
 
-    private Runnable cut(String host, Predicate<String> servers) {
-        String direction = stage.dice().pick(List.of("both ways", "outwards", "inwards"));
+    private Runnable cutFromServers(String host) {
+        Direction direction = stage.dice().pick(List.of(Direction.values()));
         stage.timeline().note(() -> "act: " + host + " is cut off " + direction);
-        return switch (direction) {
-            case "outwards" -> cluster.network().cut(host::equals, servers);
-            case "inwards" -> cluster.network().cut(servers, host::equals);
-            default -> cluster.network().partition(host::equals, servers);
-        };
+        return cluster.network().sever(host::equals, SimulatedServer::isServer, direction);
     }
 }

@@ -14,7 +14,6 @@ import dev.hawser.simulation.workload.Audit;
 import dev.hawser.simulation.workload.Plan;
 import dev.hawser.simulation.world.Dice;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +33,13 @@ public final class Footrace {
     private final Audit audit;
     private final Dice dice;
 
+    /** What the first commit does in the quiet group. */
+    private enum Opening {
+        USES_SUBJECT,
+        READS_LIST,
+        APPENDS_TO_LIST
+    }
+
     public Footrace(Stage stage) {
         this.stage = stage;
         this.cluster = stage.cluster();
@@ -48,46 +54,52 @@ public final class Footrace {
             return;
         }
         stage.timeline().note(() -> "act: footraces, in the quiet " + shares.get(0) + " and the busy " + shares.get(1));
-        SimulatedClient leader = cluster.connect(shares);
+        SimulatedClient runner = cluster.connect(shares);
         SimulatedClient chaser = cluster.connect(shares.subList(0, 1));
         for (int i = 0; i < RACES; i++) {
-            race(leader, chaser, shares.get(0), shares.get(1));
+            race(runner, chaser, shares.get(0), shares.get(1));
         }
-        new Recovery(stage).play(List.of(leader, chaser));
+        new Recovery(stage).play(List.of(runner, chaser));
     }
 
-    private void race(SimulatedClient leader, SimulatedClient chaser, String quiet, String busy) {
+    private void race(SimulatedClient runner, SimulatedClient chaser, String quiet, String busy) {
         List<ListId> prize = List.of(audit.lists().fresh(quiet));
         Subject<?> subject = dice.pick(List.of(new QueueSubject(quiet), dice.pick(Subject.in(quiet))));
-        boolean overList = dice.chance(0.5);
-        boolean onlyReads = overList && dice.chance(0.5);
-        List<ListId> appends = new ArrayList<>(List.of(audit.lists().fresh(busy)));
-        if (overList && !onlyReads) {
-            appends.addAll(prize);
-        }
-        Runnable mend = keepInTheDark(stage.groupOf(quiet), !onlyReads || dice.chance(0.3));
+        Opening opening = !dice.chance(0.5)
+                ? Opening.USES_SUBJECT
+                : dice.chance(0.5) ? Opening.READS_LIST : Opening.APPENDS_TO_LIST;
+        ListId inBusy = audit.lists().fresh(busy);
 
+        Runnable mend = keepInTheDark(stage.groupOf(quiet), opening != Opening.READS_LIST || dice.chance(0.3));
         for (int left = dice.oneOf(0, BUSY_COMMITS); left > 0; left--) {
-            audit.start(leader, Plan.appending(List.of(audit.lists().fresh(busy))), UNTIL_DURABLE);
+            start(runner, Plan.appending(List.of(audit.lists().fresh(busy))));
         }
-        Plan first = new Plan(onlyReads ? prize : List.of(), appends, overList ? List.of() : operationOn(subject));
-        finish(audit.start(leader, first, UNTIL_DURABLE).ended());
+        finish(start(
+                runner,
+                switch (opening) {
+                    case USES_SUBJECT -> new Plan(List.of(), List.of(inBusy), operationOn(subject));
+                    case READS_LIST -> new Plan(prize, List.of(inBusy), List.of());
+                    case APPENDS_TO_LIST -> Plan.appending(List.of(inBusy, prize.get(0)));
+                }));
 
-        CompletableFuture<?> chase;
-        if (!overList) {
-            chase = audit.start(chaser, Plan.of(operationOn(subject)), UNTIL_DURABLE)
-                    .ended();
-        } else if (onlyReads || dice.chance(0.5)) {
-            chase = audit.start(chaser, onlyReads ? Plan.appending(prize) : Plan.reading(prize), UNTIL_DURABLE)
-                    .ended();
-        } else {
-            chaser.close(quiet);
-            chase = audit.open(chaser, List.of(quiet));
-        }
+        CompletableFuture<?> chase = switch (opening) {
+            case USES_SUBJECT -> start(chaser, Plan.of(operationOn(subject)));
+            case READS_LIST -> start(chaser, Plan.appending(prize));
+            case APPENDS_TO_LIST -> dice.chance(0.5) ? start(chaser, Plan.reading(prize)) : reopen(chaser, quiet);
+        };
         stage.timeline().runUntil(chase::isDone, Micros.ofMillis(30));
         mend.run();
         finish(chase);
-        audit.commit(leader, Plan.appending(prize), Stage.RECOVERY_MICROS);
+        audit.commit(runner, Plan.appending(prize), Stage.RECOVERY_MICROS);
+    }
+
+    private CompletableFuture<?> start(SimulatedClient client, Plan plan) {
+        return audit.start(client, plan, UNTIL_DURABLE).ended();
+    }
+
+    private CompletableFuture<?> reopen(SimulatedClient client, String share) {
+        client.close(share);
+        return audit.open(client, List.of(share));
     }
 
     private List<Operation<?>> operationOn(Subject<?> subject) {
@@ -96,14 +108,13 @@ public final class Footrace {
 
     /** Loses the wishes of waiting views, which would tell the group the time, and perhaps the votes too. */
     private Runnable keepInTheDark(int group, boolean ofVotes) {
-        return cluster.meshes()
-                .tap((from, to, parcel) -> to.number() != group
-                        || Wiretap.unpack(to, parcel).stream()
-                                .noneMatch(message -> (ofVotes && message instanceof ToGroup.Ballot)
-                                        || message instanceof ToGroup.Want));
+        return Wiretap.lose(
+                cluster,
+                (to, message) -> to.number() == group
+                        && (message instanceof ToGroup.Want || (ofVotes && message instanceof ToGroup.Ballot)));
     }
 
-    private void finish(CompletableFuture<?> runner) {
-        cluster.await(runner, Stage.RECOVERY_MICROS, "a footrace ends");
+    private void finish(CompletableFuture<?> leg) {
+        cluster.await(leg, Stage.RECOVERY_MICROS, "a footrace ends");
     }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which one server runs, ends and runs again. */
 public final class SimulatedServer {
+    private static final String HOST_PREFIX = "server";
     private static final int LOOP_LAG_MICROS = 40;
 
     private final SimulatedCluster cluster;
@@ -42,8 +43,13 @@ public final class SimulatedServer {
         process.kill();
     }
 
+    /** Tells a server's host from a client's. */
+    public static boolean isServer(String host) {
+        return host.startsWith(HOST_PREFIX);
+    }
+
     static String hostOf(int id) {
-        return "server" + id;
+        return HOST_PREFIX + id;
     }
 
     public int id() {

@@ -11,6 +11,7 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** Reads the messages that go by, for traces and for scenarios that strike at an exact step. */
@@ -34,6 +35,19 @@ public final class Wiretap {
         });
     }
 
+    /** Loses each parcel between servers that holds such a message. Running the result ends that. */
+    public static Runnable lose(SimulatedCluster cluster, BiPredicate<Mailbox, Message> lost) {
+        return cluster.meshes()
+                .tap((from, to, parcel) -> unpack(to, parcel).stream().noneMatch(message -> lost.test(to, message)));
+    }
+
+    /** Tells whether it carries a part or a vote. */
+    public static boolean isStepOfACommit(Message message) {
+        return message instanceof ToGroup.Validate
+                || message instanceof ToGroup.Ballot
+                || message instanceof ToLane.Voted;
+    }
+
     /** Returns the messages in a parcel for a store's group, a hub or a lane, and none for any other. */
     public static List<Message> unpack(Mailbox to, byte[] parcel) {
         return switch (to.kind()) {
@@ -51,7 +65,7 @@ public final class Wiretap {
 
     private static List<Message> readParcel(byte[] parcel, Function<ByteReader, Message> decoder) {
         var in = new ByteReader(parcel);
-        long unusedSendersTime = in.readLong();
+        in.skip(Long.BYTES); // The sender's time.
         return readAll(in, decoder);
     }
 

@@ -1,8 +1,6 @@
 package dev.hawser.simulation.faults;
 
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -27,7 +25,7 @@ final class Ambush {
         cluster.meshes().tap((from, to, parcel) -> {
             if (waiting != null
                     && to.kind() != Mailbox.Kind.HUB
-                    && isStepOfACommit(to, parcel)
+                    && Wiretap.unpack(to, parcel).stream().anyMatch(Wiretap::isStepOfACommit)
                     && --messagesToGo == 0) {
                 spring(waiting, dice.chance(0.5) ? from : to.server());
             }
@@ -63,12 +61,5 @@ final class Ambush {
             suspect = server;
             strike.run();
         });
-    }
-
-    private static boolean isStepOfACommit(Mailbox to, byte[] parcel) {
-        return Wiretap.unpack(to, parcel).stream()
-                .anyMatch(message -> message instanceof ToGroup.Validate
-                        || message instanceof ToGroup.Ballot
-                        || message instanceof ToLane.Voted);
     }
 }

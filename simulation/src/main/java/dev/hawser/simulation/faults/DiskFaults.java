@@ -27,10 +27,10 @@ final class DiskFaults {
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
 
     DiskFaults(SimulatedCluster cluster, Ambush ambush, Dice dice, BooleanSupplier replicasMayMove) {
-        this.ambush = ambush;
-        this.replicasMayMove = replicasMayMove;
         this.cluster = cluster;
+        this.ambush = ambush;
         this.dice = dice;
+        this.replicasMayMove = replicasMayMove;
         cluster.stores().forEach(this::keepCopy);
     }
 

@@ -1,10 +1,13 @@
 package dev.hawser.simulation.faults;
 
+import static dev.hawser.simulation.cluster.SimulatedServer.isServer;
+
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.workload.Crowd;
 import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Direction;
 import dev.hawser.simulation.world.Network;
 import dev.hawser.simulation.world.Weather;
 import java.util.List;
@@ -12,6 +15,9 @@ import java.util.function.Predicate;
 
 /** Partitions, bad weather, and what can befall one process's link. */
 record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Ambush ambush, Dice dice) {
+    private static final List<Direction> CUTS =
+            List.of(Direction.BOTH_WAYS, Direction.BOTH_WAYS, Direction.OUTWARDS, Direction.INWARDS);
+
     List<Fault> all() {
         return List.of(
                 this::isolateServer,
@@ -75,15 +81,21 @@ record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Ambush ambush, Dice 
 
     private Runnable breakLink() {
         String host = anyClient();
-        int how = dice.between(0, 4);
-        if (how < 2) {
-            note(host + "'s link is reset");
-            cluster.links().reset(host);
-        } else {
-            note(host + "'s link becomes a black hole");
-            cluster.links().blackHole(host, how != 2, how != 3);
+        switch (dice.between(0, 4)) {
+            case 0, 1 -> {
+                note(host + "'s link is reset");
+                cluster.links().reset(host);
+            }
+            case 2 -> blackHole(host, Direction.INWARDS);
+            case 3 -> blackHole(host, Direction.OUTWARDS);
+            default -> blackHole(host, Direction.BOTH_WAYS);
         }
         return Fault.NOTHING;
+    }
+
+    private void blackHole(String host, Direction direction) {
+        note(host + "'s link becomes a black hole " + direction);
+        cluster.links().blackHole(host, direction);
     }
 
     private Runnable throttleClient() {
@@ -94,22 +106,13 @@ record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Ambush ambush, Dice 
     }
 
     private Runnable sever(Predicate<String> side, Predicate<String> otherSide, String between) {
-        Network network = cluster.network();
-        String direction = dice.pick(List.of("both ways", "both ways", "outwards", "inwards"));
+        Direction direction = dice.pick(CUTS);
         note("cut " + direction + " between " + between);
-        return switch (direction) {
-            case "outwards" -> network.cut(side, otherSide);
-            case "inwards" -> network.cut(otherSide, side);
-            default -> network.partition(side, otherSide);
-        };
+        return cluster.network().sever(side, otherSide, direction);
     }
 
     private String anyClient() {
         return dice.pick(crowd.clients()).name();
-    }
-
-    private static boolean isServer(String host) {
-        return host.startsWith("server");
     }
 
     private void note(String fault) {

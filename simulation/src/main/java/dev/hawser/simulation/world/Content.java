@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Content {
     private static final int SECTOR_BYTES = 512;
 
-    private Image cached = new Image();
+    private Image cached;
     private final Image durable;
     private final List<Edit> unsynced = new ArrayList<>();
 

@@ -105,7 +105,7 @@ final class LinkEnd implements Link {
     }
 
     void reset() {
-        blackHole(true, true);
+        blackHole(Direction.BOTH_WAYS);
         lose("the connection was reset");
         LinkEnd other = peer;
         if (other != null) {
@@ -113,10 +113,10 @@ final class LinkEnd implements Link {
         }
     }
 
-    void blackHole(boolean outwards, boolean inwards) {
-        swallowing |= outwards;
+    void blackHole(Direction direction) {
+        swallowing |= direction != Direction.INWARDS;
         if (peer != null) {
-            peer.swallowing |= inwards;
+            peer.swallowing |= direction != Direction.OUTWARDS;
         }
     }
 

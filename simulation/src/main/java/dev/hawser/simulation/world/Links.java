@@ -81,8 +81,8 @@ public final class Links {
     }
 
     /** Makes the links that the host has dialled swallow everything from now on, in one direction or both. */
-    public void blackHole(String host, boolean outwards, boolean inwards) {
-        openLinksOf(host).forEach(end -> end.blackHole(outwards, inwards));
+    public void blackHole(String host, Direction direction) {
+        openLinksOf(host).forEach(end -> end.blackHole(direction));
     }
 
     /** Returns the host to which the host last made a link that is still open. */

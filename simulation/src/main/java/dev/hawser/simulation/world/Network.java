@@ -45,6 +45,15 @@ public final class Network {
         };
     }
 
+    /** Cuts between two sides as the direction says. Running the result mends it. */
+    public Runnable sever(Predicate<String> side, Predicate<String> otherSide, Direction direction) {
+        return switch (direction) {
+            case BOTH_WAYS -> partition(side, otherSide);
+            case OUTWARDS -> cut(side, otherSide);
+            case INWARDS -> cut(otherSide, side);
+        };
+    }
+
     boolean reaches(String from, String to) {
         for (Cut cut : cuts) {
             if (cut.from().test(from) && cut.to().test(to) && !from.equals(to)) {

@@ -35,9 +35,9 @@ class ReusedIdTest {
     @Test
     void twoTransactionsOfOneIdDoNotWaitForEachOtherForEver() {
         Runnable mend = loseBallotsExceptFrom("share2");
-        var unusedFirst = count(first, "share0", "share1");
+        count(first, "share0", "share1");
         story.passMillis(50);
-        var unusedSecond = count(second, "share0", "share1", "share2");
+        count(second, "share0", "share1", "share2");
         story.passMillis(500);
 
         mend.run();
@@ -48,11 +48,10 @@ class ReusedIdTest {
 
     private Runnable loseBallotsExceptFrom(String share) {
         int group = story.stage.groupOf(share);
-        return story.cluster
-                .meshes()
-                .tap((from, to, parcel) -> Wiretap.unpack(to, parcel).stream()
-                        .noneMatch(message -> message instanceof ToGroup.Detour
-                                || (message instanceof ToGroup.Ballot ballot && ballot.group() != group)));
+        return Wiretap.lose(
+                story.cluster,
+                (to, message) -> message instanceof ToGroup.Detour
+                        || (message instanceof ToGroup.Ballot ballot && ballot.group() != group));
     }
 
     private CompletableFuture<?> count(SimulatedClient client, String... shares) {

@@ -7,7 +7,6 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
-import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.acts.Recovery;
 import dev.hawser.simulation.acts.Stage;
 import dev.hawser.simulation.cluster.Shape;
@@ -107,10 +106,7 @@ final class Scenario {
         List<Message> seen = new ArrayList<>();
         cluster.meshes().tap((from, to, parcel) -> {
             for (Message message : Wiretap.unpack(to, parcel)) {
-                boolean isStep = message instanceof ToGroup.Validate
-                        || message instanceof ToGroup.Ballot
-                        || message instanceof ToLane.Voted;
-                if (isStep && seen.add(message) && seen.size() == step) {
+                if (Wiretap.isStepOfACommit(message) && seen.add(message) && seen.size() == step) {
                     var sending = new Sending(from, to, message);
                     action.accept(sending);
                     return !reached.complete(sending);
@@ -124,27 +120,24 @@ final class Scenario {
     /** Loses the votes that the share's group sends to other groups, or is sent by them. */
     Runnable loseBallotsOf(String share) {
         int group = stage.groupOf(share);
-        return cluster.meshes()
-                .tap((from, to, parcel) -> Wiretap.unpack(to, parcel).stream()
-                        .noneMatch(message -> message instanceof ToGroup.Ballot ballot
-                                && (ballot.group() == group || to.number() == group)));
+        return Wiretap.lose(
+                cluster,
+                (to, message) ->
+                        message instanceof ToGroup.Ballot ballot && (ballot.group() == group || to.number() == group));
     }
 
     /** Lets no leader pass on another's part, as when an attempt is too large for that. */
     void loseRelayedParts() {
-        cluster.meshes()
-                .tap((from, to, parcel) ->
-                        Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.Relay.class::isInstance));
+        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.Relay);
     }
 
     /** Loses the votes that the share's group is sent, by any way, so that only the others can decide. */
     Runnable loseBallotsTo(String share) {
         int group = stage.groupOf(share);
-        return cluster.meshes()
-                .tap((from, to, parcel) -> to.number() != group
-                        || Wiretap.unpack(to, parcel).stream()
-                                .noneMatch(message ->
-                                        message instanceof ToGroup.Ballot || message instanceof ToGroup.Detour));
+        return Wiretap.lose(
+                cluster,
+                (to, message) -> to.number() == group
+                        && (message instanceof ToGroup.Ballot || message instanceof ToGroup.Detour));
     }
 
     <T> T await(CompletableFuture<T> future) {

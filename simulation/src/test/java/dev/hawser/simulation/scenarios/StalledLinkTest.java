@@ -3,12 +3,13 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.checker.history.ListId;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
-import dev.hawser.simulation.scenarios.Scenario.Sending;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
 /** One link between two servers stalls. An undecided commit holds back every view, so it must find a way round. */
@@ -21,20 +22,16 @@ class StalledLinkTest {
     @Test
     void aPartThatTheGatewayCannotDeliverIsRelayedByAnotherParticipant() {
         int group = story.stage.groupOf("share1");
-        assertSeenSoonDespiteLosing(sending ->
-                sending.message() instanceof ToGroup.Validate && sending.to().number() == group);
+        assertSeenSoonDespiteLosing((to, message) -> message instanceof ToGroup.Validate && to.number() == group);
     }
 
     @Test
     void votesThatCannotGoDirectlyGoByWayOfAThirdLeader() {
-        assertSeenSoonDespiteLosing(sending -> sending.message() instanceof ToGroup.Ballot);
+        assertSeenSoonDespiteLosing((to, message) -> message instanceof ToGroup.Ballot);
     }
 
-    private void assertSeenSoonDespiteLosing(Predicate<Sending> lost) {
-        Runnable mend = story.cluster
-                .meshes()
-                .tap((from, to, parcel) -> Wiretap.unpack(to, parcel).stream()
-                        .noneMatch(message -> lost.test(new Sending(from, to, message))));
+    private void assertSeenSoonDespiteLosing(BiPredicate<Mailbox, Message> lost) {
+        Runnable mend = Wiretap.lose(story.cluster, lost);
 
         story.startAppending(sender, lists);
         story.passMillis(250);
