@@ -5,6 +5,7 @@ import dev.hawser.audit.fault.ServerFaults;
 import dev.hawser.audit.judge.Judge;
 import dev.hawser.audit.judge.Verdict;
 import dev.hawser.audit.record.Recorder;
+import dev.hawser.launch.DurationConverter;
 import dev.hawser.launch.Folders;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,11 +33,19 @@ public final class AuditCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--duration", description = "How long faults go on, as in 90s or 5m.")
-    private String duration = "3m";
+    @Option(
+            names = "--duration",
+            converter = DurationConverter.class,
+            defaultValue = "3m",
+            description = "How long faults go on, as in 90s or 5m.")
+    private Duration duration = Duration.ZERO;
 
-    @Option(names = "--patience", description = "How long the cluster may take to recover.")
-    private String patience = "2m";
+    @Option(
+            names = "--patience",
+            converter = DurationConverter.class,
+            defaultValue = "2m",
+            description = "How long the cluster may take to recover.")
+    private Duration patience = Duration.ZERO;
 
     @Option(names = "--seed", description = "Chooses the faults and the work.")
     private long seed = 1;
@@ -98,7 +107,7 @@ public final class AuditCommand implements Callable<Integer> {
         if (keep != null && Files.exists(keep)) {
             throw new IllegalArgumentException(keep + " exists. Name a new folder.");
         }
-        var settings = new Audit.Settings(seed, parse(duration), clients, faults, true, stormWriters, parse(patience));
+        var settings = new Audit.Settings(seed, duration, clients, faults, true, stormWriters, patience);
         Path folder = keep == null ? Folders.createTemporary() : Files.createDirectories(keep.toAbsolutePath());
         out.println("Recording in " + folder);
         try (Recorder recorder = new Recorder(folder, "master")) {
@@ -111,12 +120,5 @@ public final class AuditCommand implements Callable<Integer> {
             }
         }
         return folder;
-    }
-
-    private static Duration parse(String text) {
-        if (!text.matches("[0-9]{1,6}[sm]")) {
-            throw new IllegalArgumentException("'" + text + "' is no duration. Write it as in 90s or 5m.");
-        }
-        return Duration.parse("PT" + text);
     }
 }

@@ -9,11 +9,13 @@ import dev.hawser.bench.run.Dataset;
 import dev.hawser.bench.run.Part;
 import dev.hawser.bench.run.PartResult;
 import dev.hawser.bench.run.PartSettings;
+import dev.hawser.launch.DurationConverter;
 import dev.hawser.launch.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,16 +67,18 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--warmup",
             paramLabel = "TIME",
-            converter = SecondsConverter.class,
+            converter = DurationConverter.class,
+            defaultValue = "10s",
             description = "Not measured, as in 10s or 1m.")
-    private int warmupSeconds = 10;
+    private Duration warmup = Duration.ZERO;
 
     @Option(
             names = "--duration",
             paramLabel = "TIME",
-            converter = SecondsConverter.class,
+            converter = DurationConverter.class,
+            defaultValue = "30s",
             description = "Measured, as in 30s or 5m.")
-    private int durationSeconds = 30;
+    private Duration duration = Duration.ZERO;
 
     @Option(names = "--seed", paramLabel = "N", description = "Each run has a new one, unless given.")
     private long seed = ThreadLocalRandom.current().nextLong(1L << 48);
@@ -110,7 +114,7 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Plan plan = plan();
         PrintWriter out = commandLine().getOut();
-        var log = new ProgressLog(out, warmupSeconds);
+        var log = new ProgressLog(out, (int) warmup.toSeconds());
         if (remote.addresses == null) {
             log.onNews("Starting a local cluster");
             var heaps = new WarmHeaps(plan, local.processes());
@@ -153,7 +157,7 @@ public final class BenchCommand implements Callable<Integer> {
         boolean isLocal = remote.addresses == null;
         require(scale >= MIN_SCALE && scale <= MAX_SCALE, "--scale must be from " + MIN_SCALE + " to " + MAX_SCALE);
         require(
-                chosenWriters > 0 && rate > 0 && durationSeconds > 0,
+                chosenWriters > 0 && rate > 0 && !duration.isZero(),
                 "--writers, --rate and --duration must be above 0");
         require(remote.hasValidPart(), "--part must be I/N, with I from 0 to N - 1");
         require(run.matches("[\\w.-]{1,40}"), "--run takes up to 40 letters, digits, dots and hyphens");
@@ -163,8 +167,16 @@ public final class BenchCommand implements Callable<Integer> {
                 isLocal || (fault != Plan.Fault.FREEZE_SERVER && fault != Plan.Fault.KILL_SERVER),
                 "--fault " + fault + " needs a local cluster. With --connect, strike the server on its own machine");
         require(kind == Plan.Kind.PEAK || fault != Plan.Fault.OVERLOAD, "--fault overload needs the open loop of peak");
-        var plan =
-                new Plan(run, kind, scale, chosenWriters, rate, warmupSeconds, durationSeconds, fault, remote.parts());
+        var plan = new Plan(
+                run,
+                kind,
+                scale,
+                chosenWriters,
+                rate,
+                (int) warmup.toSeconds(),
+                (int) duration.toSeconds(),
+                fault,
+                remote.parts());
         int processes = plan.workload().processes();
         require(plan.parts() <= processes, "There are only " + processes + " processes to divide among the parts");
         require(processes > 1 || fault != Plan.Fault.PAUSE_CONSOLES, "--fault pause-consoles needs several processes");

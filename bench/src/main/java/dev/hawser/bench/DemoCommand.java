@@ -8,9 +8,11 @@ import dev.hawser.bench.run.Part;
 import dev.hawser.bench.run.PartResult;
 import dev.hawser.bench.run.PartSettings;
 import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.DurationConverter;
 import dev.hawser.launch.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -35,9 +37,10 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--duration",
             paramLabel = "TIME",
-            converter = SecondsConverter.class,
+            converter = DurationConverter.class,
+            defaultValue = "24s",
             description = "How long the port works.")
-    private int durationSeconds = 24;
+    private Duration duration = Duration.ZERO;
 
     @Option(
             names = "--serve",
@@ -66,7 +69,7 @@ public final class DemoCommand implements Callable<Integer> {
                 HOT_WRITERS,
                 1,
                 WARMUP_SECONDS,
-                Math.max(1, durationSeconds),
+                Math.max(1, (int) duration.toSeconds()),
                 Plan.Fault.KILL_SERVER,
                 1);
         try (var cluster = startCluster(narrator)) {

@@ -1,6 +1,7 @@
 package dev.hawser.torture;
 
-import dev.hawser.torture.audit.Load;
+import dev.hawser.launch.DurationConverter;
+import dev.hawser.torture.referee.Load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ final class LoadOptions {
     @Option(
             names = "--duration",
             paramLabel = "TIME",
-            converter = DurationConverter.class,
+            converter = DurationConverter.Positive.class,
             defaultValue = "60s",
             description = "How long the load lasts, such as 90s or 10m.")
     Duration duration = Duration.ZERO;
@@ -37,7 +38,7 @@ final class LoadOptions {
     @Option(
             names = "--resolve-within",
             paramLabel = "TIME",
-            converter = DurationConverter.class,
+            converter = DurationConverter.Positive.class,
             defaultValue = "5s",
             description = "How soon after the majorities are back every unknown must resolve.")
     private Duration resolveWithin = Duration.ZERO;
@@ -45,7 +46,7 @@ final class LoadOptions {
     @Option(
             names = "--patience",
             paramLabel = "TIME",
-            converter = DurationConverter.class,
+            converter = DurationConverter.Positive.class,
             defaultValue = "60s",
             description = "How long any other part of a recovery may take.")
     private Duration patience = Duration.ZERO;
