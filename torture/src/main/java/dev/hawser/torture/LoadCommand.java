@@ -1,10 +1,10 @@
 package dev.hawser.torture;
 
-import dev.hawser.torture.audit.Audit;
-import dev.hawser.torture.audit.Clients;
-import dev.hawser.torture.audit.Diary;
-import dev.hawser.torture.audit.Load;
-import dev.hawser.torture.audit.Waits;
+import dev.hawser.torture.referee.Clients;
+import dev.hawser.torture.referee.Diary;
+import dev.hawser.torture.referee.Load;
+import dev.hawser.torture.referee.Referee;
+import dev.hawser.torture.referee.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,8 +47,8 @@ final class LoadCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Load load = options.prepare(history);
         var diary = new Diary(load.history(), spec.commandLine().getOut());
-        try (var audit = new Audit(addresses, load, diary)) {
-            Clients clients = audit.clients();
+        try (var referee = new Referee(addresses, load, diary)) {
+            Clients clients = referee.clients();
             clients.start(seat -> addresses);
             diary.note("seed %d: %d clients have started".formatted(load.seed(), load.clients()));
             long startNanos = System.nanoTime();
@@ -56,9 +56,9 @@ final class LoadCommand implements Callable<Integer> {
                 Waits.sleep(PROGRESS_INTERVAL);
                 diary.note(clients.progress());
             }
-            audit.demandRecovery();
+            referee.demandRecovery();
             clients.demandCommits();
-            audit.finish();
+            referee.finish();
         }
         diary.note("To judge the history: hawser torture check " + history);
         return diary.hasViolation() ? 1 : 0;

@@ -2,14 +2,14 @@ package dev.hawser.torture;
 
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
-import dev.hawser.torture.audit.Audit;
-import dev.hawser.torture.audit.Clients;
-import dev.hawser.torture.audit.Diary;
-import dev.hawser.torture.audit.Load;
-import dev.hawser.torture.audit.Waits;
 import dev.hawser.torture.faults.Nemesis;
 import dev.hawser.torture.faults.Network;
 import dev.hawser.torture.faults.Network.Node;
+import dev.hawser.torture.referee.Clients;
+import dev.hawser.torture.referee.Diary;
+import dev.hawser.torture.referee.Load;
+import dev.hawser.torture.referee.Referee;
+import dev.hawser.torture.referee.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,22 +24,22 @@ record LocalRun(Path folder, int servers, int replicas, Duration duration, Load 
     void perform() throws IOException {
         try (var network = new Network();
                 var cluster = LocalCluster.start(folder, plan(network));
-                var audit = new Audit(cluster.addresses(), load, diary)) {
-            Clients clients = audit.clients();
+                var referee = new Referee(cluster.addresses(), load, diary)) {
+            Clients clients = referee.clients();
             clients.start(seat -> addressesFor(seat, cluster, network));
             var nemesis = new Nemesis(cluster, replicas, network, clients, load.seed(), diary);
-            audit.demandRecovery();
+            referee.demandRecovery();
             clients.demandCommits();
             long startNanos = System.nanoTime();
             // After a violation, more faults would only bury its traces.
             for (int round = 1; Waits.since(startNanos).compareTo(duration) < 0 && !diary.hasViolation(); round++) {
                 diary.note("round %d: so far %s".formatted(round, clients.progress()));
                 nemesis.round();
-                audit.demandRecovery();
+                referee.demandRecovery();
                 clients.demandCommits();
             }
             nemesis.reportDeaths();
-            audit.finish();
+            referee.finish();
             nemesis.reportDeaths();
         }
     }

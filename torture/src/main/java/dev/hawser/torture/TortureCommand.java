@@ -1,8 +1,8 @@
 package dev.hawser.torture;
 
 import dev.hawser.launch.Folders;
-import dev.hawser.torture.audit.Diary;
-import dev.hawser.torture.audit.Load;
+import dev.hawser.torture.referee.Diary;
+import dev.hawser.torture.referee.Load;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package dev.hawser.torture.faults;
 
 import dev.hawser.launch.LocalCluster;
-import dev.hawser.torture.audit.ClientProcess;
-import dev.hawser.torture.audit.Clients;
-import dev.hawser.torture.audit.Diary;
-import dev.hawser.torture.audit.Waits;
+import dev.hawser.torture.referee.ClientProcess;
+import dev.hawser.torture.referee.Clients;
+import dev.hawser.torture.referee.Diary;
+import dev.hawser.torture.referee.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

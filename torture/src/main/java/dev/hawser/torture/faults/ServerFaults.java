@@ -2,7 +2,7 @@ package dev.hawser.torture.faults;
 
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
-import dev.hawser.torture.audit.Diary;
+import dev.hawser.torture.referee.Diary;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;

@@ -100,7 +100,7 @@ final class Job {
             recordEnd(Fate.UNKNOWN, 0, false);
             tellIfWriter(Notice.Kind.UNKNOWN);
             if (!toAppend.isEmpty()) {
-                // Once is enough: the point is that this answer agrees with the auditor's.
+                // Once is enough: the point is that this answer agrees with the referee's.
                 var unused = witness.resolve(id);
             }
         }

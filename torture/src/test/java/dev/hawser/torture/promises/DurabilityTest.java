@@ -13,7 +13,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.ServerProcess;
 import dev.hawser.server.admin.ClusterStatus;
-import dev.hawser.torture.audit.Waits;
+import dev.hawser.torture.referee.Waits;
 import dev.hawser.torture.rig.Rig;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
-import dev.hawser.torture.audit.Waits;
+import dev.hawser.torture.referee.Waits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,4 +1,4 @@
-package dev.hawser.torture.audit;
+package dev.hawser.torture.referee;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

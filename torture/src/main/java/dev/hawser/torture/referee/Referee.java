@@ -1,4 +1,4 @@
-package dev.hawser.torture.audit;
+package dev.hawser.torture.referee;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** One run, as seen from the process that no fault touches. For one thread. */
-public final class Audit implements Closeable {
-    private static final String PROCESS = "auditor";
+public final class Referee implements Closeable {
+    private static final String PROCESS = "referee";
 
     /** A question that a fault has swallowed is soon asked again. */
     private static final Duration QUESTION_DEADLINE = Duration.ofSeconds(3);
@@ -38,7 +38,7 @@ public final class Audit implements Closeable {
     private Duration slowestResolution = Duration.ZERO;
 
     /** Connects to a cluster that is up, and creates the run's shares. */
-    public Audit(String addresses, Load load, Diary diary) throws IOException {
+    public Referee(String addresses, Load load, Diary diary) throws IOException {
         this.addresses = addresses;
         this.load = load;
         this.diary = diary;

@@ -1,4 +1,4 @@
-package dev.hawser.torture.audit;
+package dev.hawser.torture.referee;
 
 import java.io.IOException;
 import java.io.PrintWriter;

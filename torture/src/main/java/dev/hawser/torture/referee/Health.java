@@ -1,4 +1,4 @@
-package dev.hawser.torture.audit;
+package dev.hawser.torture.referee;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
