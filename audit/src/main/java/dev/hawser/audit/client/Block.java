@@ -15,6 +15,12 @@ record Block(
     static final String CRANES = "cranes";
     static final String WAITING = "waiting";
 
+    /** The key that surveys read in one block and write in another. */
+    static final String NOTE = "note";
+
+    /** The key that inspections update under a guard. */
+    static final String SEAL = "seal";
+
     static Block of(int number, Share share) {
         return new Block(
                 number,

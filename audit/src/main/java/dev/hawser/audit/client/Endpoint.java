@@ -24,9 +24,6 @@ public record Endpoint(
         boolean proxied,
         @Nullable Path trust,
         @Nullable Path tokenFile) {
-    public Endpoint direct(String others) {
-        return new Endpoint(others, prefix, false, trust, tokenFile);
-    }
 
     public Endpoint only(String others) {
         return new Endpoint(others, prefix, true, trust, tokenFile);

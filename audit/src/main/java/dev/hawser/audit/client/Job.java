@@ -57,8 +57,8 @@ enum Job {
     SURVEY(2) {
         @Override
         void run(Calls calls, List<Block> blocks, Random dice) {
-            calls.get(blocks.get(0), "note");
-            calls.put(blocks.get(1), "note", "surveyed");
+            calls.get(blocks.get(0), Block.NOTE);
+            calls.put(blocks.get(1), Block.NOTE, "surveyed");
         }
     },
 
@@ -66,8 +66,8 @@ enum Job {
     INSPECT(3) {
         @Override
         void run(Calls calls, List<Block> blocks, Random dice) {
-            calls.restamp(blocks.get(0), "seal", "S" + dice.nextInt(2));
-            calls.put(blocks.get(1), "seal", "S" + dice.nextInt(2));
+            calls.restamp(blocks.get(0), Block.SEAL, "S" + dice.nextInt(2));
+            calls.put(blocks.get(1), Block.SEAL, "S" + dice.nextInt(2));
         }
     },
 
@@ -133,7 +133,7 @@ enum Job {
                     case 1 -> calls.queue(block);
                     case 2 -> calls.order(block);
                     case 3 -> calls.scan(block, dice.nextInt(Step.SLOTS), Step.SLOTS, 2);
-                    case 4 -> calls.get(block, "note");
+                    case 4 -> calls.get(block, Block.NOTE);
                     default -> calls.get(block, Step.slot(dice.nextInt(Step.SLOTS)));
                 }
             }

@@ -80,8 +80,8 @@ final class Onlooker {
             List<Runnable> reads = List.of(
                     () -> calls.scan(block, 0, Step.SLOTS, Step.SLOTS),
                     () -> calls.get(block, Step.HEADER),
-                    () -> calls.get(block, "note"),
-                    () -> calls.get(block, "seal"),
+                    () -> calls.get(block, Block.NOTE),
+                    () -> calls.get(block, Block.SEAL),
                     () -> calls.count(block, Step.TALLY),
                     () -> calls.count(block, Block.CRANES),
                     () -> calls.count(block, Block.WAITING),

@@ -17,13 +17,15 @@ import dev.hawser.launch.TrialSecurity;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Single requests at the edge of a documented limit or right, made while the cluster is healthy. */
 public final class Probes {
     private static final int KB = 1024;
+    private static final Duration HOUR = Duration.ofHours(1);
     private static final String COMMITTED = "committed";
     private static final String REJECTED = "rejected";
     private static final String DENIED = "denied";
@@ -41,106 +43,83 @@ public final class Probes {
     public void limits() {
         try (Hawser hawser = endpoint.builder().deadline(Duration.ofSeconds(60)).connect()) {
             Share share = hawser.create(scratch);
-            SharedMap<String, byte[]> map = share.map("files", byte[].class);
-            limit(
-                    "a key of 1,000 bytes",
-                    COMMITTED,
-                    () -> commit(hawser, tx -> map.put(tx, "k".repeat(1000), new byte[1])));
-            limit(
-                    "a key of 1,025 bytes",
-                    REJECTED,
-                    () -> commit(hawser, tx -> map.put(tx, "k".repeat(KB + 1), new byte[1])));
-            limit(
-                    "an object of 1,000 KB",
-                    COMMITTED,
-                    () -> commit(hawser, tx -> map.put(tx, "fits", new byte[1000 * KB])));
-            limit(
-                    "an object over 1 MB",
-                    REJECTED,
-                    () -> commit(hawser, tx -> map.put(tx, "big", new byte[KB * KB + 1])));
-            limit(
-                    "a commit over 32 MB",
-                    REJECTED,
-                    () -> commit(hawser, tx -> {
-                        for (int n = 0; n < 34; n++) {
-                            map.put(tx, "part" + n, new byte[1000 * KB]);
-                        }
-                    }));
-            limit(
-                    "what was rejected left nothing",
-                    "2",
-                    () -> hawser.tryTransact(TransactionOptions.DEFAULT, map::size)
-                                    instanceof Outcome.Committed<Integer> c
-                            ? c.value().toString()
-                            : "failed");
-            for (String name : List.of("x".repeat(201), "a*b", "a\nb", "a ")) {
-                limit(
-                        "a bad share name",
-                        REJECTED,
-                        () -> hawser.create(endpoint.prefix() + name).name());
-            }
-            limit(
-                    "a share that nobody made",
-                    REJECTED,
-                    () -> hawser.open(scratch + "-none").name());
-            limit(
-                    "a collection name of 101 characters",
-                    REJECTED,
-                    () -> share.counter("c".repeat(101)).name());
-            limit(
-                    "a label of 65 characters",
-                    REJECTED,
-                    () -> TransactionOptions.labelled("l".repeat(65)).label());
+            sizes(hawser, share.map("files", byte[].class));
+            names(hawser, share);
         }
     }
 
     public void rights(TrialSecurity security, Path otherFolder) {
-        Duration hour = Duration.ofHours(1);
         String readOnly = endpoint.shareName(0);
-        String crane = security.token("crane", hour, "read:" + readOnly, "write:" + scratch);
-        String forged = TrialSecurity.create(otherFolder, List.of()).token("crane", hour, TrialSecurity.ADMIN);
-        String expired = security.token("crane", hour.negated(), TrialSecurity.ADMIN);
-        Map.of("no token", "", "another signer's token", forged, "an expired token", expired)
-                .forEach((request, token) -> right(request, DENIED, () -> {
-                    connect(token).close();
-                    return "connected";
-                }));
+        String crane = security.token("crane", HOUR, "read:" + readOnly, "write:" + scratch);
+        badToken("no token", "");
+        badToken(
+                "another signer's token",
+                TrialSecurity.create(otherFolder, List.of()).token("crane", HOUR, TrialSecurity.ADMIN));
+        badToken("an expired token", security.token("crane", HOUR.negated(), TrialSecurity.ADMIN));
         try (Hawser hawser = connect(crane);
-                Hawser other = connect(security.token("other", hour, "write:*"))) {
-            SharedCounter own = hawser.create(scratch).counter("own");
-            SharedCounter foreign = hawser.open(readOnly).counter("foreign");
-            right("a granted write", COMMITTED, () -> commit(hawser, tx -> own.add(tx, foreign.get(tx) + 1)));
-            right(
-                    "a write with the right to read",
-                    DENIED,
-                    () -> commit(hawser, tx -> {
-                        own.add(tx, 1);
-                        foreign.add(tx, 1);
-                    }));
-            right(
-                    "the granted half of a denied commit",
-                    "1",
-                    () -> hawser.tryTransact(TransactionOptions.DEFAULT, own::get) instanceof Outcome.Committed<Long> c
-                            ? c.value().toString()
-                            : "failed");
-            right(
-                    "opening without a right",
-                    DENIED,
-                    () -> hawser.open(endpoint.shareName(1)).name());
-            right(
-                    "creating without a right",
-                    DENIED,
-                    () -> hawser.create(scratch + "2").name());
-            right(
-                    "listing",
-                    List.of(readOnly, scratch).toString(),
-                    () -> hawser.list("").toString());
+                Hawser other = connect(security.token("other", HOUR, "write:*"))) {
+            writes(
+                    hawser,
+                    hawser.create(scratch).counter("own"),
+                    hawser.open(readOnly).counter("foreign"));
+            right("opening without a right", DENIED, () -> hawser.open(endpoint.shareName(1)));
+            right("creating without a right", DENIED, () -> hawser.create(scratch + "2"));
+            right("listing", List.of(readOnly, scratch).toString(), () -> hawser.list(""));
             right("an operator's command", DENIED, () -> hawser.admin("status", "{}"));
-            right(
-                    "resolving another's id",
-                    DENIED,
-                    () -> hawser.resolve(other.newTransactionId()).toString());
+            right("resolving another's id", DENIED, () -> hawser.resolve(other.newTransactionId()));
         }
+    }
+
+    private void sizes(Hawser hawser, SharedMap<String, byte[]> map) {
+        BiFunction<String, Integer, String> put =
+                (key, bytes) -> commit(hawser, tx -> map.put(tx, key, new byte[bytes]));
+        limit("a key of 1,000 bytes", COMMITTED, () -> put.apply("k".repeat(1000), 1));
+        limit("a key of 1,025 bytes", REJECTED, () -> put.apply("k".repeat(KB + 1), 1));
+        limit("an object of 1,000 KB", COMMITTED, () -> put.apply("fits", 1000 * KB));
+        limit("an object over 1 MB", REJECTED, () -> put.apply("big", KB * KB + 1));
+        limit(
+                "a commit over 32 MB",
+                REJECTED,
+                () -> commit(hawser, tx -> {
+                    for (int n = 0; n < 34; n++) {
+                        map.put(tx, "part" + n, new byte[1000 * KB]);
+                    }
+                }));
+        limit("what was rejected left nothing", "2", () -> latest(hawser, map::size));
+    }
+
+    private void names(Hawser hawser, Share share) {
+        for (String name : List.of("x".repeat(201), "a*b", "a\nb", "a ")) {
+            limit("a bad share name", REJECTED, () -> hawser.create(endpoint.prefix() + name));
+        }
+        limit("a share that nobody made", REJECTED, () -> hawser.open(scratch + "-none"));
+        limit("a collection name of 101 characters", REJECTED, () -> share.counter("c".repeat(101)));
+        limit("a label of 65 characters", REJECTED, () -> TransactionOptions.labelled("l".repeat(65)));
+    }
+
+    private void badToken(String request, String token) {
+        right(request, DENIED, () -> {
+            connect(token).close();
+            return "connected";
+        });
+    }
+
+    private void writes(Hawser hawser, SharedCounter own, SharedCounter foreign) {
+        right("a granted write", COMMITTED, () -> commit(hawser, tx -> own.add(tx, foreign.get(tx) + 1)));
+        right(
+                "a write with the right to read",
+                DENIED,
+                () -> commit(hawser, tx -> {
+                    own.add(tx, 1);
+                    foreign.add(tx, 1);
+                }));
+        right("the granted half of a denied commit", "1", () -> latest(hawser, own::get));
+    }
+
+    private static Object latest(Hawser hawser, Function<Transaction, Object> read) {
+        return hawser.tryTransact(TransactionOptions.DEFAULT, read) instanceof Outcome.Committed<Object> committed
+                ? committed.value()
+                : "failed";
     }
 
     private Hawser connect(String token) {
@@ -165,17 +144,17 @@ public final class Probes {
         return outcome instanceof Outcome.Committed ? COMMITTED : outcome.toString();
     }
 
-    private void limit(String request, String expected, Supplier<String> call) {
+    private void limit(String request, String expected, Supplier<?> call) {
         recorder.add(new Event.Probed(Topic.LIMITS, request, expected, answer(call)));
     }
 
-    private void right(String request, String expected, Supplier<String> call) {
+    private void right(String request, String expected, Supplier<?> call) {
         recorder.add(new Event.Probed(Topic.RIGHTS, request, expected, answer(call)));
     }
 
-    private static String answer(Supplier<String> call) {
+    private static String answer(Supplier<?> call) {
         try {
-            return call.get();
+            return call.get().toString();
         } catch (AccessDeniedException e) {
             return DENIED;
         } catch (UnavailableException e) {

@@ -1,7 +1,5 @@
 package dev.hawser.audit.fault;
 
-import dev.hawser.Hawser;
-import dev.hawser.HawserException;
 import dev.hawser.audit.client.Endpoint;
 import dev.hawser.audit.client.Waits;
 import dev.hawser.audit.record.Event;
@@ -16,8 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Faults of a local cluster whose servers all have proxies between them. Each ends with the cluster whole. */
 public final class ServerFaults {
@@ -45,10 +41,9 @@ public final class ServerFaults {
 
     private final LocalCluster cluster;
     private final Network network;
-    private final Endpoint endpoint;
+    private final Operator operator;
     private final Diary diary;
     private final Random dice;
-    private final Duration patience;
     private final List<ServerProcess> servers;
     private final int minority;
     private int groups = FIRST_GROUPS;
@@ -63,80 +58,34 @@ public final class ServerFaults {
             Duration patience) {
         this.cluster = cluster;
         this.network = network;
-        this.endpoint = endpoint;
+        this.operator = new Operator(endpoint, diary, patience);
         this.diary = diary;
         this.dice = dice;
-        this.patience = patience;
         this.servers = new ArrayList<>(cluster.servers());
         this.minority = replicas / 2;
     }
 
     /** Returns whether the cluster became whole again. */
     public boolean inflict(Kind kind) {
+        // Each fault takes its victims from the front.
         Collections.shuffle(servers, dice);
-        List<ServerProcess> few = servers.subList(0, minority);
-        List<ServerProcess> rest = servers.subList(minority, servers.size());
         String name = kind + " " + names(servers);
         switch (kind) {
-            case KILL -> loseMinority(name, () -> few.forEach(ServerProcess::kill));
-            case FREEZE -> loseMinority(name, () -> few.forEach(ServerProcess::freeze));
-            case CUT -> loseMinority(name, () -> network.cut(names(few), names(rest)));
-            case ONE_WAY_CUT ->
-                fault(name, () -> {
-                    boolean mute = dice.nextBoolean();
-                    network.cutOneWay(names(mute ? few : rest), names(mute ? rest : few));
-                    hold();
-                });
-            case BRIDGE ->
-                fault(name, () -> {
-                    network.cut(names(few), names(rest.subList(1, rest.size())));
-                    hold();
-                });
-            case SHATTER ->
-                fault(name, () -> {
-                    network.cut(names(servers), names(servers));
-                    diary.during(Condition.NO_MAJORITY, name, this::hold);
-                });
-            case LOSE_MAJORITY ->
-                fault(name, () -> {
-                    rest.forEach(dice.nextBoolean() ? ServerProcess::freeze : ServerProcess::kill);
-                    diary.during(Condition.NO_MAJORITY, name, this::hold);
-                });
-            case STRAND ->
-                fault(name, () -> {
-                    servers.subList(0, minority + 1)
-                            .forEach(dice.nextBoolean() ? ServerProcess::freeze : ServerProcess::kill);
-                    hold();
-                    hold();
-                });
+            case KILL -> loseMinority(name, () -> few().forEach(ServerProcess::kill));
+            case FREEZE -> loseMinority(name, () -> few().forEach(ServerProcess::freeze));
+            case CUT -> loseMinority(name, () -> network.cut(names(few()), names(rest())));
+            case ONE_WAY_CUT -> fault(name, this::cutOneWay);
+            case BRIDGE -> fault(name, this::leaveOneBridge);
+            case SHATTER -> fault(name, () -> shatter(name));
+            case LOSE_MAJORITY -> fault(name, () -> loseMajority(name));
+            case STRAND -> fault(name, this::strand);
             case EMPTY_DISK -> fault(name, () -> forget(name, ServerProcess::wipe));
-            case OLD_DISK -> fault(name, () -> forget(name, copyDisk(rest.get(0))));
+            case OLD_DISK -> fault(name, () -> forget(name, copyDisk(rest().get(0))));
             case POWER_CUT -> fault(name, this::cutPower);
-            case POWER_CUT_AND_OLD_DISK ->
-                fault(name, () -> {
-                    Consumer<ServerProcess> putBack = copyDisk(rest.get(0));
-                    Waits.sleep(1500);
-                    cutPower();
-                    putBack.accept(rest.get(0));
-                    rest.subList(0, minority + 1).forEach(ServerProcess::start);
-                    diary.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleep(7000));
-                });
-            case DRAIN ->
-                diary.during(Condition.PLANNED_CHANGE, name, () -> {
-                    String server = "{\"server\": " + servers.get(0).id() + "}";
-                    order("drain", server);
-                    order("undrain", server);
-                });
-            case GROW ->
-                diary.during(Condition.PLANNED_CHANGE, name, () -> order("grow", "{\"groups\": " + ++groups + "}"));
-            case ROLLING_RESTART ->
-                diary.during(Condition.PLANNED_CHANGE, name, () -> {
-                    for (ServerProcess server : servers) {
-                        server.stop();
-                        server.start();
-                        server.awaitReady();
-                    }
-                });
+            case POWER_CUT_AND_OLD_DISK -> fault(name, () -> cutPowerAndRollBack(name));
+            case DRAIN -> diary.during(Condition.PLANNED_CHANGE, name, this::drain);
+            case GROW -> diary.during(Condition.PLANNED_CHANGE, name, this::grow);
+            case ROLLING_RESTART -> diary.during(Condition.PLANNED_CHANGE, name, this::restartEach);
         }
         return mend(name);
     }
@@ -150,14 +99,75 @@ public final class ServerFaults {
             ServerProcess fresh = cluster.addServer();
             servers.add(fresh);
             fresh.awaitReady();
-            order("remove", "{\"server\": " + dead.id() + "}");
+            operator.order("remove", "{\"server\": " + dead.id() + "}");
         });
         // Only if the newcomer really took the dead one's place does the cluster survive another loss.
         diary.during(Condition.ONE_SERVER_LOST, "KILL after " + name, () -> {
-            servers.subList(0, minority).forEach(ServerProcess::kill);
+            few().forEach(ServerProcess::kill);
             Waits.sleep(12_000);
         });
         mend(name);
+    }
+
+    private void cutOneWay() {
+        boolean mute = dice.nextBoolean();
+        network.cutOneWay(names(mute ? few() : rest()), names(mute ? rest() : few()));
+        hold();
+    }
+
+    /** One server still reaches both sides. */
+    private void leaveOneBridge() {
+        network.cut(names(few()), names(servers.subList(minority + 1, servers.size())));
+        hold();
+    }
+
+    private void shatter(String name) {
+        network.cut(names(servers), names(servers));
+        diary.during(Condition.NO_MAJORITY, name, this::hold);
+    }
+
+    private void loseMajority(String name) {
+        freezeOrKill(rest());
+        diary.during(Condition.NO_MAJORITY, name, this::hold);
+    }
+
+    private void strand() {
+        freezeOrKill(servers.subList(0, minority + 1));
+        hold();
+        hold();
+    }
+
+    private void freezeOrKill(List<ServerProcess> victims) {
+        victims.forEach(dice.nextBoolean() ? ServerProcess::freeze : ServerProcess::kill);
+    }
+
+    /** The first majority to come back has a member whose disk is older than the power cut. */
+    private void cutPowerAndRollBack(String name) {
+        ServerProcess forgetful = rest().get(0);
+        Consumer<ServerProcess> putBack = copyDisk(forgetful);
+        Waits.sleep(1500);
+        cutPower();
+        putBack.accept(forgetful);
+        rest().subList(0, minority + 1).forEach(ServerProcess::start);
+        diary.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleep(7000));
+    }
+
+    private void drain() {
+        String server = "{\"server\": " + servers.get(0).id() + "}";
+        operator.order("drain", server);
+        operator.order("undrain", server);
+    }
+
+    private void grow() {
+        operator.order("grow", "{\"groups\": " + ++groups + "}");
+    }
+
+    private void restartEach() {
+        for (ServerProcess server : servers) {
+            server.stop();
+            server.start();
+            server.awaitReady();
+        }
     }
 
     /**
@@ -165,7 +175,7 @@ public final class ServerFaults {
      * votes, it makes a majority with the laggards, and confirmed commits are lost.
      */
     private void forget(String name, Consumer<ServerProcess> damage) {
-        List<String> laggards = names(servers.subList(0, minority));
+        List<String> laggards = names(few());
         ServerProcess forgetful = servers.get(minority);
         List<String> holders = names(servers.subList(minority + 1, servers.size()));
         network.cut(laggards, names(servers));
@@ -216,7 +226,8 @@ public final class ServerFaults {
             }
             server.start();
         }
-        return expect("all ready after " + after, () -> servers.stream().allMatch(ServerProcess::isReady));
+        return operator.expect(
+                "all ready after " + after, () -> servers.stream().allMatch(ServerProcess::isReady));
     }
 
     /** Records whether any server ended by itself. Call it when all should be running. */
@@ -227,35 +238,13 @@ public final class ServerFaults {
         }
     }
 
-    private void order(String command, String arguments) {
-        expect(command + " " + arguments, () -> admin(command, arguments) != null);
-        Waits.sleep(2000);
-        expect("settling after " + command, this::isSettled);
+    /** Returns as many servers as a group can do without. */
+    private List<ServerProcess> few() {
+        return servers.subList(0, minority);
     }
 
-    private boolean isSettled() {
-        String status = admin("status", "{}");
-        return status != null && status.replaceAll("\\s", "").contains("\"settled\":true");
-    }
-
-    private @Nullable String admin(String command, String arguments) {
-        try (Hawser operator = endpoint.builder().asOperator().connect()) {
-            return operator.admin(command, arguments);
-        } catch (HawserException e) {
-            diary.say(command + " failed: " + e.getMessage());
-            return null;
-        }
-    }
-
-    private boolean expect(String what, Supplier<Boolean> isDone) {
-        long startNanos = System.nanoTime();
-        boolean done = isDone.get();
-        while (!done && System.nanoTime() - startNanos < patience.toNanos()) {
-            Waits.sleep(300);
-            done = isDone.get();
-        }
-        diary.add(new Event.Probed(Topic.OPERATIONS, what, "done", done ? "done" : "not done in " + patience));
-        return done;
+    private List<ServerProcess> rest() {
+        return servers.subList(minority, servers.size());
     }
 
     private static List<String> names(List<ServerProcess> some) {

@@ -91,8 +91,7 @@ final class Service {
 
     private void checkCutOff(Event.Span span) {
         within(span).filter(work -> work.process().equals(span.target())).forEach(work -> {
-            // Until the library has noticed the cut, it may send into the void, and must then say that it does not
-            // know.
+            // Until the library has noticed the cut, it may send into the void, and must then say "unknown".
             boolean right =
                     work.told() != Result.COMMITTED && !(work.began.disconnected() && work.told() == Result.UNKNOWN);
             verdict.check(Promise.CUT_OFF_REFUSED, right, () -> span + " " + work);
