@@ -1,0 +1,88 @@
+package peers;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** The MOVE workload: closed-loop clients. A move's latency includes its retries. */
+final class Movers {
+    private final Yard yard;
+    private final Servers servers;
+    private final Crew crew = new Crew();
+    private final Recorder latencyMicros = new Recorder(3);
+    private final LongAdder attempts = new LongAdder();
+    private final LongAdder errors = new LongAdder();
+    private final AtomicLong lastCommitNanos = new AtomicLong(System.nanoTime());
+    private final AtomicLong longestGapNanos = new AtomicLong();
+
+    /** Lets the measured time pass. */
+    interface Window {
+        void pass() throws Exception;
+    }
+
+    /** Starts the clients, and returns after the ramp. */
+    Movers(Peer peer, Servers servers, Yard yard, int count) throws Exception {
+        this.yard = yard;
+        this.servers = servers;
+        List<Peer.Session> sessions = Crew.sessions(peer, count, false);
+        crew.start(count, member -> {
+            try (Peer.Session session = sessions.get(member)) {
+                while (crew.isWorking()) moveOne(session);
+            }
+        });
+        TimeUnit.SECONDS.sleep(Crew.RAMP_SECONDS);
+    }
+
+    /** Measures for as long as the window lasts, and then stops the clients. */
+    String measure(Window window) throws Exception {
+        double serverSecondsBefore = servers.cpuSeconds();
+        double driverSecondsBefore = Servers.cpuSecondsOf(ProcessHandle.current());
+        latencyMicros.reset();
+        attempts.reset();
+        longestGapNanos.set(0);
+        long startNanos = System.nanoTime();
+
+        window.pass();
+
+        Histogram latencies = latencyMicros.getIntervalHistogram();
+        long endNanos = System.nanoTime();
+        double commits = latencies.getTotalCount();
+        double tries = attempts.sum();
+        long gapNanos = Math.max(longestGapNanos.get(), endNanos - lastCommitNanos.get());
+        double serverSeconds = servers.cpuSeconds() - serverSecondsBefore;
+        double driverSeconds = Servers.cpuSecondsOf(ProcessHandle.current()) - driverSecondsBefore;
+        crew.stop();
+        return String.format(
+                "commits/s=%.0f %s attempts/commit=%.3f errors=%d longestGapMs=%d serverCpuS/1k=%.3f driverCpuS/1k=%.3f",
+                commits * 1e9 / (endNanos - startNanos),
+                Latencies.inMillis("", latencies),
+                tries / commits,
+                errors.sum(),
+                gapNanos / 1_000_000,
+                serverSeconds * 1000 / commits,
+                driverSeconds * 1000 / commits);
+    }
+
+    private void moveOne(Peer.Session session) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        int share = Yard.pickShare();
+        while (crew.isWorking()) {
+            attempts.increment();
+            try {
+                if (!yard.tryMove(session, share)) continue;
+                long nowNanos = System.nanoTime();
+                latencyMicros.recordValue((nowNanos - startNanos) / 1000);
+                longestGapNanos.accumulateAndGet(
+                        nowNanos - lastCommitNanos.getAndAccumulate(nowNanos, Math::max), Math::max);
+                return;
+            } catch (Exception e) {
+                if (errors.sum() == 0) System.err.println("first error: " + e);
+                errors.increment();
+                Thread.sleep(10);
+            }
+        }
+    }
+}
