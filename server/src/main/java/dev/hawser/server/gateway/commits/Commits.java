@@ -1,13 +1,8 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToProcess.Committed;
@@ -19,7 +14,6 @@ import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
-import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
@@ -28,15 +22,12 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Commits {
     private static final long MAX_BYTES_IN_FLIGHT = 256 << 20;
     private static final long BETTER_REASON_MICROS = Micros.ofMillis(200);
-    private static final int ENVELOPE_BYTES = 32;
 
-    /** Up to this much in all, each participant is also given the others' parts, so that this lane cannot hold them up. */
-    private static final int MAX_SPARE_BYTES = 32 << 10;
-
-    private static final int SPARE_GUESS_BYTES = 512;
     private static final Problem OVERLOADED =
             new Problem(Code.OVERLOADED, "too many commits are in flight; slow down and try again");
     private static final Problem EXPIRED =
@@ -92,8 +78,8 @@ public final class Commits {
         if (earlier != null && earlier.from.equals(from)) {
             return;
         }
-        NavigableMap<Integer, List<Part>> partsByGroup = split(caller, attempt);
-        problem = whyNotNow(from, attempt, partsByGroup.keySet());
+        var split = new Split(caller, attempt);
+        problem = whyNotNow(from, attempt, split.groups());
         if (problem != null || !from.account().tryTake(bytes)) {
             refuse(caller, id, problem != null ? problem : OVERLOADED);
             return;
@@ -103,13 +89,13 @@ public final class Commits {
             forget(earlier);
         }
         long rank = Ranks.admit(attempt.rank(), routes.clock().now());
-        List<Request> requests = requests(attempt, rank, bytes, partsByGroup);
-        var flight = new InFlight(
-                attempt, rank, bytes, from, requests, turns.spend(caller, attempt.id(), partsByGroup.keySet()));
+        List<Request> requests = requests(split, rank, bytes);
+        var flight =
+                new InFlight(attempt, rank, bytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
         inFlight.put(id, flight);
         sendIfAllAreLed(flight);
         if (inFlight.size() == 1 && flight.sent && flight.writes && requests.size() == 1) {
-            rouseBystanders(flight, partsByGroup.firstKey());
+            rouseBystanders(flight, requests.get(0).group);
         }
     }
 
@@ -129,32 +115,6 @@ public final class Commits {
         }
     }
 
-    private static NavigableMap<Integer, List<Part>> split(Caller caller, Attempt attempt) {
-        NavigableMap<Integer, List<Part>> partsByGroup = new TreeMap<>();
-        for (Part part : attempt.parts()) {
-            int group = Objects.requireNonNull(caller.share(part.share())).group();
-            partsByGroup.computeIfAbsent(group, unused -> new ArrayList<>(2)).add(part);
-        }
-        if (partsByGroup.size() > 1) {
-            partsByGroup.replaceAll((group, own) -> withMentions(caller, attempt, group));
-        }
-        return partsByGroup;
-    }
-
-    /** Returns the group's parts, and a mention of each share that is written elsewhere, for its doubts to name. */
-    private static List<Part> withMentions(Caller caller, Attempt attempt, int group) {
-        List<Part> parts = new ArrayList<>(attempt.parts().size());
-        for (Part part : attempt.parts()) {
-            boolean isOwn = Objects.requireNonNull(caller.share(part.share())).group() == group;
-            if (isOwn && !part.isEmpty()) {
-                parts.add(part);
-            } else if (!part.writes().isEmpty()) {
-                parts.add(Part.mentionOf(part.share()));
-            }
-        }
-        return parts;
-    }
-
     private @Nullable Problem whyNotNow(Committer from, Attempt attempt, Set<Integer> groups) {
         for (int group : groups) {
             if (routes.isUnreachable(group)) {
@@ -168,52 +128,11 @@ public final class Commits {
         return null;
     }
 
-    private List<Request> requests(Attempt whole, long rank, int bytes, Map<Integer, List<Part>> partsByGroup) {
-        List<Integer> groups = List.copyOf(partsByGroup.keySet());
-        boolean readOnly = whole.writesNothing();
-        int lastVoter = lastVoter(partsByGroup);
-        List<Request> requests = new ArrayList<>(groups.size());
-        Map<Integer, Attempt> attempts = new LinkedHashMap<>();
-        partsByGroup.forEach((group, parts) -> attempts.put(
-                group, new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts)));
-        boolean spared = !readOnly && groups.size() > 1 && (long) bytes * groups.size() <= MAX_SPARE_BYTES;
-        attempts.forEach((group, own) -> {
-            List<Slice> spares = spared ? sparesBeside(own, attempts.values()) : List.of();
-            Message message = readOnly
-                    ? new ToGroup.Check(routes.lane(), own)
-                    : new ToGroup.Validate(routes.lane(), groups, own, group == lastVoter, spares);
-            requests.add(new Request(group, load(group), Encoded.of(message, bytes + ENVELOPE_BYTES)));
-        });
+    private List<Request> requests(Split split, long rank, int bytes) {
+        List<Request> requests = new ArrayList<>(split.groups().size());
+        split.forEachMessage(
+                routes.lane(), rank, bytes, (group, message) -> requests.add(new Request(group, load(group), message)));
         return requests;
-    }
-
-    /**
-     * Picks the group that votes after all the others, or 0 for none. Places in a queue or list cannot share a mark, so
-     * writers that never conflict would otherwise go one at a time. The last voter needs no marks.
-     */
-    private static int lastVoter(Map<Integer, List<Part>> partsByGroup) {
-        if (partsByGroup.size() > 1) {
-            for (var entry : partsByGroup.entrySet()) {
-                for (Part part : entry.getValue()) {
-                    if (part.writes().stream().anyMatch(Write::changesAnOrder)) {
-                        return entry.getKey();
-                    }
-                }
-            }
-        }
-        return 0;
-    }
-
-    private static List<Slice> sparesBeside(Attempt own, Collection<Attempt> attempts) {
-        List<Slice> spares = new ArrayList<>(attempts.size());
-        for (Attempt attempt : attempts) {
-            var out = new ByteWriter(attempt.equals(own) ? 0 : SPARE_GUESS_BYTES);
-            if (!attempt.equals(own)) {
-                attempt.write(out);
-            }
-            spares.add(out.toSlice());
-        }
-        return spares;
     }
 
     /** A part that is prepared while another cannot be delivered holds back its group's views, so all wait together. */
