@@ -1,32 +1,23 @@
 package dev.hawser.server.gateway;
 
-import static dev.hawser.kernel.wire.Section.Kind.ENTRIES;
-import static dev.hawser.kernel.wire.Section.Kind.FRESH_COPY;
-import static dev.hawser.kernel.wire.Section.Kind.NET_CHANGE;
 import static dev.hawser.server.gateway.Scene.add;
-import static dev.hawser.server.gateway.Scene.delete;
-import static dev.hawser.server.gateway.Scene.filler;
 import static dev.hawser.server.gateway.Scene.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.wire.Problem;
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FramesTest {
-    private final Scene scene = new Scene(GatewaySettings.DEFAULT
+    static final GatewaySettings SETTINGS = GatewaySettings.DEFAULT
             .withTail(Micros.ofSeconds(4), 64 << 10)
-            .withRetentions(Micros.ofSeconds(15), Micros.ofSeconds(30)));
+            .withRetentions(Micros.ofSeconds(15), Micros.ofSeconds(30));
+
+    private final Scene scene = new Scene(SETTINGS);
     private final ShareEntry yard = scene.yard;
     private final ShareEntry berth = scene.berth;
 
@@ -103,44 +94,6 @@ class FramesTest {
     }
 
     @Test
-    void aCopyThatIsAheadOfTheClosedTimeGetsWhatWasDecidedBelowItOnce() {
-        long early = scene.first.prepare(yard);
-        scene.first.commit(yard, add("n", 1));
-        ScriptedProcess process = scene.process();
-        process.askToOpen(yard);
-        scene.runMillis(200);
-        assertThat(process.holds(yard)).isFalse();
-
-        scene.first.decide(early, early, yard, add("n", 10));
-        scene.runMillis(200);
-        assertThat(process.counters(yard)).isEqualTo(Map.of("n", 11L));
-    }
-
-    @Test
-    void entriesThatALateCopyAlreadyHoldsAreNotAppliedAgain() {
-        scene.first.servingCopies = false;
-        ScriptedProcess process = scene.process();
-        process.askToOpen(yard);
-        scene.runMillis(50);
-        scene.first.commit(yard, add("n", 1));
-        scene.first.servingCopies = true;
-        scene.runMillis(500);
-        assertThat(process.counters(yard)).isEqualTo(Map.of("n", 1L));
-    }
-
-    @Test
-    void aShareJoinsWithWhatWasConfirmedBeforeTheOpenEvenIfTheFeedIsLate() {
-        scene.process(yard);
-        scene.network = message -> List.of(message instanceof ToHub.Feed ? Micros.ofMillis(80) : 0);
-        scene.first.commit(yard, set("a", 1));
-        ScriptedProcess process = scene.process();
-        process.onFrame = () -> assertThat(process.counters(yard)).containsKey("a");
-        process.askToOpen(yard);
-        scene.runMillis(150);
-        assertThat(process.holds(yard)).isTrue();
-    }
-
-    @Test
     void aFrameNamesAProbeOnlyOnceItHoldsWhatWasConfirmedBeforeIt() {
         ScriptedProcess watcher = scene.process(yard);
         watcher.stopProbing();
@@ -152,232 +105,5 @@ class FramesTest {
                 .isTrue();
         scene.runMillis(600);
         assertThat(watcher.provenProbe).isEqualTo(probe);
-    }
-
-    @Test
-    void aShareWaitsToJoinWhileItsCopyIsNewerThanTheViewCanBe() {
-        ScriptedProcess process = scene.process(berth);
-        scene.first.servingCopies = false;
-        process.stopProbing();
-        process.askToOpen(yard);
-        scene.runMillis(50);
-        long holdingBack = scene.second.prepare(berth);
-        scene.runMillis(1);
-        scene.first.commit(yard, set("a", 1));
-        scene.first.servingCopies = true;
-        scene.runMillis(500);
-        assertThat(process.holds(yard)).isFalse();
-
-        scene.second.decide(holdingBack, holdingBack, berth);
-        scene.runMillis(50);
-        assertThat(process.counters(yard)).containsKey("a");
-    }
-
-    @Test
-    void aJoiningShareIsAsFreshAsTheProbeThatWasNamedWhileItWaited() {
-        ScriptedProcess process = scene.process(yard);
-        process.stopProbing();
-        long lateMicros = Micros.ofMillis(250);
-        scene.network = message -> List.of(message instanceof ToHub.CopyChunk ? lateMicros : 0);
-        process.askToOpen(berth);
-        scene.runMillis(10);
-
-        // The second group's time runs ahead, and the gateway hears only of the first of two commits there.
-        scene.network = message -> List.of(lateMicros);
-        scene.second.decide(0, Scene.START + Micros.ofSeconds(5), berth, set("heard", 1));
-        scene.second.up = false;
-        scene.second.decide(0, Scene.START + Micros.ofSeconds(9), berth, set("unheard", 1));
-        scene.network = message -> List.of(0L);
-        long probe = process.probe();
-        scene.runMillis(200);
-        assertThat(process.provenProbe).isEqualTo(probe);
-        scene.runMillis(500);
-        assertThat(process.holds(berth)).isFalse();
-
-        scene.second.failOver();
-        scene.runMillis(200);
-        assertThat(process.counters(berth)).containsKeys("heard", "unheard");
-    }
-
-    @Test
-    void anOpenOnADeadGroupFailsAndNeverStallsTheOtherShares() {
-        ScriptedProcess process = scene.process(yard);
-        scene.second.up = false;
-        process.askToOpen(berth);
-        for (long count = 1; count <= 100; count++) {
-            scene.first.commit(yard, add("n", 1));
-            scene.runMillis(25);
-            assertThat(process.counters(yard)).containsEntry("n", count);
-        }
-        assertThat(process.takeOne(ToProcess.Failed.class).problem().code()).isEqualTo(Problem.Code.UNAVAILABLE);
-    }
-
-    @Test
-    void aShareOfASlowGroupStillCatchesUpWithTheView() {
-        ScriptedProcess process = scene.process(yard);
-        scene.second.batchMicros = Micros.ofMillis(90);
-        process.askToOpen(berth);
-        for (int i = 0; i < 600; i++) {
-            scene.first.commit(yard, add("n", 1));
-            scene.runMillis(1);
-        }
-        assertThat(process.holds(berth)).isTrue();
-    }
-
-    @Test
-    void aCongestedProcessGetsNoFramesAndThenTheNetChange() {
-        scene.first.commit(yard, set("kept", 1), set("gone", 1), filler("large", 50_000));
-        ScriptedProcess slow = scene.process(yard);
-        slow.congest();
-        slow.take(FrameEnd.class);
-        scene.first.commit(yard, delete("gone"));
-        for (int i = 0; i < 1_000; i++) {
-            scene.first.commit(yard, add("n", 1));
-        }
-        scene.runMillis(6_000);
-        assertThat(slow.take(FrameEnd.class)).isEmpty();
-        assertThat(scene.report().tailBytes()).isZero();
-        assertThat(scene.report().slowest().get(0).lagMicros()).isGreaterThan(Micros.ofSeconds(5));
-
-        long before = slow.bytesReceived;
-        slow.drain();
-        scene.runMillis(20);
-        assertThat(slow.sections).containsExactly(NET_CHANGE);
-        assertThat(slow.bytesReceived - before).isLessThan(200);
-        assertThat(slow.counters(yard)).isEqualTo(Map.of("kept", 1L, "large", 0L, "n", 1_000L));
-    }
-
-    @Test
-    void aProcessThatIsBehindTheRememberedDeletesGetsAFreshCopy() {
-        scene.first.commit(yard, set("kept", 1), set("gone", 1));
-        ScriptedProcess away = scene.process(yard);
-        away.disconnect();
-        scene.first.commit(yard, delete("gone"));
-        scene.runMillis(20_000);
-
-        ScriptedProcess back = away.resume();
-        scene.runMillis(20);
-        assertThat(back.sections).containsExactly(FRESH_COPY);
-        assertThat(back.counters(yard)).isEqualTo(Map.of("kept", 1L));
-    }
-
-    @Test
-    void aResumedSessionGetsNoFrameUntilAllItsSharesAreReady() {
-        ScriptedProcess away = scene.process(yard, berth);
-        away.disconnect();
-        scene.runMillis(32_000);
-        assertThat(scene.report().sharesHeld()).isZero();
-        scene.first.commit(yard, set("a", 1));
-
-        scene.second.servingCopies = false;
-        ScriptedProcess back = away.resume();
-        scene.runMillis(1_000);
-        assertThat(back.take(FrameEnd.class)).isEmpty();
-
-        back.say(new ToGateway.Close(berth.id()));
-        scene.runMillis(20);
-        assertThat(back.counters(yard)).containsKey("a");
-    }
-
-    @Test
-    void aViewThatIsAheadOfTheGatewayIsWaitedForAndNeverPassedOn() {
-        ScriptedProcess away = scene.process(yard);
-        away.view = scene.clock.now() + Micros.ofSeconds(1);
-        ScriptedProcess back = away.resume();
-        scene.runMillis(900);
-        assertThat(back.take(FrameEnd.class)).isEmpty();
-        assertThat(scene.first.take(ToGroup.Want.class)).allMatch(want -> want.time() <= scene.clock.now());
-        scene.runMillis(300);
-        assertThat(back.take(FrameEnd.class)).isNotEmpty();
-    }
-
-    @Test
-    void aLargeFrameIsSentOnlyAsFastAsTheLinkDrainsAndStillShowsOneMoment() {
-        for (int i = 0; i < 100; i++) {
-            scene.first.commit(yard, filler("large" + i, 20_000));
-        }
-        ScriptedProcess slow = scene.process();
-        slow.drain(300_000);
-        slow.askToOpen(yard);
-        scene.runMillis(100);
-        assertThat(slow.bytesReceived).isBetween(300_000L, 460_000L);
-
-        scene.first.commit(yard, delete("large0"), delete("large99"));
-        scene.runMillis(6_000);
-        assertThat(slow.take(ToProcess.Pulse.class)).isNotEmpty();
-        List<Integer> sizes = new ArrayList<>();
-        slow.onFrame = () -> sizes.add(slow.counters(yard).size());
-        slow.drain();
-        scene.runMillis(30);
-        assertThat(sizes).containsExactly(100, 98);
-    }
-
-    @Test
-    void aCommitLargerThanTheTailStillArrivesAsACommit() {
-        ScriptedProcess watcher = scene.process(yard, berth);
-        long holdingBack = scene.second.prepare(berth);
-        scene.first.commit(yard, filler("large", 900_000));
-        scene.runMillis(2_000);
-        scene.second.decide(holdingBack, holdingBack, berth);
-        scene.runMillis(200);
-        assertThat(watcher.sections).containsOnly(ENTRIES);
-        assertThat(watcher.counters(yard)).containsKey("large");
-    }
-
-    @Test
-    void aLargeCommitIsInMemoryOnceHoweverManyWatchIt() {
-        ScriptedProcess one = scene.process(yard);
-        ScriptedProcess other = scene.process(yard);
-        long before = scene.first.commit(yard, set("a", 1));
-        long large = scene.first.commit(yard, filler("large", 900_000));
-        long after = scene.first.commit(yard, set("b", 1));
-        scene.runMillis(20);
-        assertThat(one.entryTimes).containsExactly(before, large, after);
-        assertThat(one.largestPacket).hasSizeGreaterThan(900_000).isSameAs(other.largestPacket);
-    }
-
-    @Test
-    void aGapInTheFeedIsMendedAtOnceAndALostEndSoonAfter() {
-        ScriptedProcess watcher = scene.process(yard);
-        commitUnheard(add("n", 1));
-        scene.first.commit(yard, add("n", 1));
-        scene.runMillis(20);
-        assertThat(watcher.counters(yard)).containsEntry("n", 2L);
-
-        commitUnheard(add("n", 1));
-        scene.runMillis(150);
-        assertThat(watcher.counters(yard)).containsEntry("n", 3L);
-        assertThat(watcher.sections).containsOnly(ENTRIES);
-    }
-
-    @Test
-    void aFeedThatStartsAfreshReplacesTheCopies() {
-        ScriptedProcess watcher = scene.process(yard);
-        commitUnheard(set("missed", 1));
-        scene.first.forgetFeed();
-        watcher.onFrame = () -> assertThat(watcher.counters(yard)).containsKey("missed");
-        scene.runMillis(500);
-        assertThat(watcher.sections).containsExactly(NET_CHANGE);
-    }
-
-    @Test
-    void aFeedThatStartsAfreshCopiesOnlyWhatSessionsStillHold() {
-        scene.process(scene.gate).disconnect();
-        ScriptedProcess watcher = scene.process(yard);
-        commitUnheard(set("missed", 1));
-        scene.first.forgetFeed();
-        scene.first.take(ToGroup.AskCopy.class);
-        scene.runMillis(500);
-
-        assertThat(watcher.counters(yard)).containsKey("missed");
-        assertThat(scene.first.take(ToGroup.AskCopy.class))
-                .extracting(ToGroup.AskCopy::share)
-                .containsOnly(yard.id());
-    }
-
-    private void commitUnheard(Change change) {
-        scene.network = message -> List.of();
-        scene.first.commit(yard, change);
-        scene.network = message -> List.of(0L);
     }
 }

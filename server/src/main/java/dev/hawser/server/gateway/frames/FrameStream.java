@@ -4,7 +4,6 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
-import dev.hawser.server.gateway.hub.Alarm;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
@@ -21,17 +20,9 @@ import org.jspecify.annotations.Nullable;
  * next from whatever the hub has when the link is ready for it.
  */
 public final class FrameStream {
-    /** With nothing else to say, a frame still moves the view this often. */
-    private static final long QUIET_MICROS = Micros.ofMillis(300);
-
-    /** A process that has taken a turn keeps the full beat this long, since a stale view would make it lose again. */
-    private static final long CONTENDER_MICROS = Micros.ofSeconds(5);
 
     /** A frame of less than this is not worth sending ahead of a turn. */
     private static final long FAR_BEHIND_MICROS = Micros.ofMillis(10);
-
-    private static final long FIRST_JOIN_CHECK_MICROS = 500;
-    private static final Timer NO_TIMER = () -> {};
 
     private final Routes routes;
     private final Pacer pacer;
@@ -39,26 +30,19 @@ public final class FrameStream {
     private final Counts counts;
     private final ShareSet open = new ShareSet();
     private final Joins joins;
+    private final Hurry hurry;
+    private final Cadence cadence;
     private final Probes probes = new Probes();
     private final TimeQueue afterFrames = new TimeQueue();
-    private final Runnable stir = this::stir;
+
     private final boolean watches;
     private final Timer beat;
-    private Timer closedWait = NO_TIMER;
-    private Timer joinCheck = NO_TIMER;
 
     /** Where the next frame starts: at the last that was written in full, or at what the process has from elsewhere. */
     private long view;
 
     private long viewFromElsewhere;
 
-    private long lastFrameAtMicros;
-    private long contendsUntilMicros = Long.MIN_VALUE;
-
-    /** The lowest and the highest time that the process waits for. */
-    private long hurryFrom = Alarm.NEVER;
-
-    private long hurryTo;
     private boolean stirred;
     private @Nullable Frame underWay;
     private long probeUnderWay;
@@ -82,28 +66,17 @@ public final class FrameStream {
         this.outlet = outlet;
         this.counts = counts;
         this.view = view;
-        this.joins = new Joins(routes, outlet, open);
-        this.lastFrameAtMicros = routes.loop().nowMicros() - (shares.isEmpty() ? 0 : QUIET_MICROS);
+        this.joins = new Joins(routes, outlet, open, pacer.beatMicros(), this::stir);
+        this.hurry = new Hurry(routes, pacer, open, this::stir);
+        this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty());
         shares.forEach(open::add);
         this.watches = watches;
-        this.beat = watches ? pacer.onBeat(this::onBeat) : NO_TIMER;
+        this.beat = watches ? pacer.onBeat(this::onBeat) : Timer.NONE;
     }
 
     /** Has the shares join at one frame, or fails the request. It takes over the holds on them. */
     public void join(int request, List<OpenShare> shares) {
         joins.add(request, shares);
-        joinCheck.cancel();
-        checkJoinsAfter(FIRST_JOIN_CHECK_MICROS);
-    }
-
-    /** A join waits for several things that the hub does not announce, so it is tried at growing intervals. */
-    private void checkJoinsAfter(long delayMicros) {
-        joinCheck = routes.loop().schedule(delayMicros, () -> {
-            stir();
-            if (!joins.isEmpty() && delayMicros < pacer.beatMicros()) {
-                checkJoinsAfter(delayMicros + delayMicros / 4);
-            }
-        });
     }
 
     public void closeShare(int id) {
@@ -143,18 +116,11 @@ public final class FrameStream {
     /** A shortcut has the main session to fall back on, so it is told of anything that could make a turn wait. */
     public List<Integer> unavailableShares() {
         if (!watches) {
-            return Arrays.stream(open.shares())
-                    .filter(share -> share.tap().window() == null || routes.seemsLeaderless(share.group()))
-                    .map(OpenShare::id)
-                    .toList();
+            return open.idsOf(share -> share.tap().window() == null || routes.seemsLeaderless(share.group()));
         }
-        if (open.unreachableGroup() == null) {
-            return List.of();
-        }
-        return Arrays.stream(open.shares())
-                .filter(share -> Routes.isUnreachable(share.tap().progress()))
-                .map(OpenShare::id)
-                .toList();
+        return open.unreachableGroup() == null
+                ? List.of()
+                : open.idsOf(share -> Routes.isUnreachable(share.tap().progress()));
     }
 
     public long lagMicros() {
@@ -163,12 +129,9 @@ public final class FrameStream {
 
     /** See {@link dev.hawser.server.gateway.lane.Caller#confirm}. */
     public void confirm(ToProcess.Committed commit) {
-        if (hurryFrom <= commit.time()) {
-            // An earlier commit's frame is about to leave, and a busy process would otherwise cost two packets for
-            // each.
+        if (hurry.addBehindAnother(commit.time())) {
+            // An earlier commit's frame is about to leave, and a busy process would else cost two packets for each.
             outlet.sendWithNext(commit);
-            hurryTo = Math.max(hurryTo, commit.time());
-            open.want(routes, hurryTo);
         } else {
             outlet.send(commit);
             hurry(commit.time());
@@ -193,7 +156,7 @@ public final class FrameStream {
 
     /** Without a beat, this is what retries a frame that could not be made. */
     public void tick() {
-        if (!watches && (hurryFrom != Alarm.NEVER || !joins.isEmpty())) {
+        if (!watches && (hurry.isOn() || !joins.isEmpty())) {
             onBeat();
         }
     }
@@ -201,18 +164,17 @@ public final class FrameStream {
     /** Sends a frame that reaches the time as soon as there can be one. The time must be a server's. */
     public void hurry(long time) {
         if (time > view) {
-            hurryFrom = Math.min(hurryFrom, time);
-            hurryTo = Math.max(hurryTo, time);
+            hurry.add(time);
             stir();
         }
     }
 
     /** See {@link dev.hawser.server.gateway.lane.Caller#afterFrame}. */
     public Timer afterFrame(long time, Runnable task) {
-        contendsUntilMicros = routes.loop().nowMicros() + CONTENDER_MICROS;
+        cadence.onTurn();
         if (time <= view) {
             task.run();
-            return NO_TIMER;
+            return Timer.NONE;
         }
         hurry(time);
         return afterFrames.add(time, task);
@@ -234,8 +196,7 @@ public final class FrameStream {
 
     public void close() {
         beat.cancel();
-        closedWait.cancel();
-        joinCheck.cancel();
+        hurry.cancel();
         underWay = null;
         joins.clear();
         open.clear();
@@ -246,18 +207,9 @@ public final class FrameStream {
             joins.failHopeless();
         }
         outlet.release();
-        if (!canSkipBeat()) {
+        if (!joins.isEmpty() || underWay != null || !cadence.canSkipBeat()) {
             advance(true);
         }
-    }
-
-    private boolean canSkipBeat() {
-        long now = routes.loop().nowMicros();
-        int beats = now < contendsUntilMicros ? 1 : pacer.beatsPerFrame();
-        // A hurried frame stands in for the beat that follows it closely.
-        return joins.isEmpty()
-                && underWay == null
-                && now - lastFrameAtMicros < beats * pacer.beatMicros() - pacer.beatMicros() * 3 / 4;
     }
 
     private void advance(boolean onBeat) {
@@ -275,13 +227,9 @@ public final class FrameStream {
     }
 
     private @Nullable Frame nextFrame(boolean onBeat) {
-        open.want(routes, hurryTo);
-        boolean hurried = hurryFrom != Alarm.NEVER && open.closed() >= hurryFrom;
-        if (!hurried) {
-            awaitClosed(hurryFrom);
-            if (!onBeat && joins.isEmpty()) {
-                return null;
-            }
+        boolean hurried = hurry.pursue();
+        if (!hurried && !onBeat && joins.isEmpty()) {
+            return null;
         }
         Capture capture = Capture.of(open, view);
         if (capture == null) {
@@ -308,7 +256,7 @@ public final class FrameStream {
 
     /** Any time would be true, but one that no group has logged could hold up the next open. */
     private long viewWithoutShares() {
-        return Math.max(view, Math.max(hurryTo, routes.hub().loggedTime()));
+        return Math.max(view, Math.max(hurry.highest(), routes.hub().loggedTime()));
     }
 
     /** One group has entries that another's closed time keeps from the process. */
@@ -322,14 +270,7 @@ public final class FrameStream {
     }
 
     private boolean isWorthSending(Frame frame) {
-        return !frame.isEmpty()
-                || probes.canAdvance(open, frame.view())
-                || routes.loop().nowMicros() - lastFrameAtMicros >= QUIET_MICROS;
-    }
-
-    private void awaitClosed(long time) {
-        closedWait.cancel();
-        closedWait = time == Alarm.NEVER ? NO_TIMER : pacer.whenClosed(open.hindmost(), time, stir);
+        return !frame.isEmpty() || probes.canAdvance(open, frame.view()) || cadence.hasBeenQuiet();
     }
 
     private void writePart() {
@@ -362,7 +303,7 @@ public final class FrameStream {
 
     private void finish(Frame frame) {
         underWay = null;
-        lastFrameAtMicros = routes.loop().nowMicros();
+        cadence.onFrame();
         counts.frames++;
         outlet.send(new FrameEnd(frame.view(), probeUnderWay));
         moveOn(Math.max(frame.view(), viewFromElsewhere));
@@ -371,12 +312,6 @@ public final class FrameStream {
     private void moveOn(long newView) {
         view = newView;
         afterFrames.runThrough(view);
-        hurryFrom = hurryTo > view ? Math.max(hurryFrom, view + 1) : Alarm.NEVER;
-        if (hurryFrom != Alarm.NEVER && open.size() == 0) {
-            routes.loop().execute(stir);
-        } else {
-            open.want(routes, hurryTo);
-            awaitClosed(hurryFrom);
-        }
+        hurry.onView(view);
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess.Failed;
 import dev.hawser.kernel.wire.ToProcess.Opened;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Joins {
     private static final long UNREACHABLE_PATIENCE_MICROS = Micros.ofSeconds(2);
     private static final long PATIENCE_MICROS = Micros.ofSeconds(60);
+    private static final long FIRST_CHECK_MICROS = 500;
 
     /**
      * A group that is steadily slower than the others would never catch up with the view. So when a join has lacked
@@ -30,7 +32,10 @@ final class Joins {
     private final Routes routes;
     private final Outlet outlet;
     private final ShareSet open;
+    private final long beatMicros;
+    private final Runnable wake;
     private final List<Join> waiting = new ArrayList<>();
+    private Timer check = Timer.NONE;
 
     private static final class Join {
         final int request;
@@ -50,10 +55,12 @@ final class Joins {
         }
     }
 
-    Joins(Routes routes, Outlet outlet, ShareSet open) {
+    Joins(Routes routes, Outlet outlet, ShareSet open, long beatMicros, Runnable wake) {
         this.routes = routes;
         this.outlet = outlet;
         this.open = open;
+        this.beatMicros = beatMicros;
+        this.wake = wake;
     }
 
     void add(int request, List<OpenShare> shares) {
@@ -62,6 +69,18 @@ final class Joins {
         for (GroupProgress group : join.shares.groups()) {
             routes.hub().askLatestSoon(group);
         }
+        check.cancel();
+        checkAfter(FIRST_CHECK_MICROS);
+    }
+
+    /** A join waits for several things that the hub does not announce, so it is tried at growing intervals. */
+    private void checkAfter(long delayMicros) {
+        check = routes.loop().schedule(delayMicros, () -> {
+            wake.run();
+            if (!isEmpty() && delayMicros < beatMicros) {
+                checkAfter(delayMicros + delayMicros / 4);
+            }
+        });
     }
 
     boolean isEmpty() {
@@ -140,6 +159,7 @@ final class Joins {
     }
 
     void clear() {
+        check.cancel();
         waiting.forEach(join -> join.shares.clear());
         waiting.clear();
     }

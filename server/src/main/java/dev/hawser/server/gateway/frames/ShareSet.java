@@ -6,6 +6,7 @@ import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,10 @@ final class ShareSet {
             shares = byId.values().toArray(OpenShare[]::new);
         }
         return shares;
+    }
+
+    List<Integer> idsOf(Predicate<OpenShare> which) {
+        return Arrays.stream(shares()).filter(which).map(OpenShare::id).toList();
     }
 
     GroupProgress[] groups() {

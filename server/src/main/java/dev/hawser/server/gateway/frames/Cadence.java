@@ -1,0 +1,44 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+
+/** Says which beats one session can do without, and when it has been too long without a frame. */
+final class Cadence {
+    /** With nothing else to say, a frame still moves the view this often. */
+    private static final long QUIET_MICROS = Micros.ofMillis(300);
+
+    /** A process that has taken a turn keeps the full beat this long, since a stale view would make it lose again. */
+    private static final long CONTENDER_MICROS = Micros.ofSeconds(5);
+
+    private final Loop loop;
+    private final Pacer pacer;
+    private long lastFrameAtMicros;
+    private long contendsUntilMicros = Long.MIN_VALUE;
+
+    /** A session that resumes with shares is owed a frame from the start. */
+    Cadence(Loop loop, Pacer pacer, boolean resumes) {
+        this.loop = loop;
+        this.pacer = pacer;
+        this.lastFrameAtMicros = loop.nowMicros() - (resumes ? QUIET_MICROS : 0);
+    }
+
+    void onFrame() {
+        lastFrameAtMicros = loop.nowMicros();
+    }
+
+    void onTurn() {
+        contendsUntilMicros = loop.nowMicros() + CONTENDER_MICROS;
+    }
+
+    boolean canSkipBeat() {
+        long nowMicros = loop.nowMicros();
+        int beats = nowMicros < contendsUntilMicros ? 1 : pacer.beatsPerFrame();
+        // A hurried frame stands in for the beat that follows it closely.
+        return nowMicros - lastFrameAtMicros < beats * pacer.beatMicros() - pacer.beatMicros() * 3 / 4;
+    }
+
+    boolean hasBeenQuiet() {
+        return loop.nowMicros() - lastFrameAtMicros >= QUIET_MICROS;
+    }
+}
