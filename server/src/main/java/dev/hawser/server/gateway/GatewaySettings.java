@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway;
 
 import dev.hawser.kernel.runtime.Micros;
+import java.util.function.Consumer;
 
 /**
  * What can be set of a gateway.
@@ -42,72 +43,66 @@ public record GatewaySettings(
             16_384);
 
     public GatewaySettings withBeat(long micros) {
-        return new GatewaySettings(
-                micros,
-                tailMicros,
-                tailBytes,
-                tailBudgetBytes,
-                deleteRetentionMicros,
-                idleShareMicros,
-                silenceMicros,
-                maxSessions,
-                commitsPerSession,
-                commitsPerLane);
+        return with(draft -> draft.beatMicros = micros);
     }
 
     public GatewaySettings withTailBudget(long bytes) {
-        return new GatewaySettings(
-                beatMicros,
-                tailMicros,
-                tailBytes,
-                bytes,
-                deleteRetentionMicros,
-                idleShareMicros,
-                silenceMicros,
-                maxSessions,
-                commitsPerSession,
-                commitsPerLane);
+        return with(draft -> draft.tailBudgetBytes = bytes);
     }
 
     public GatewaySettings withTail(long micros, int bytes) {
-        return new GatewaySettings(
-                beatMicros,
-                micros,
-                bytes,
-                tailBudgetBytes,
-                deleteRetentionMicros,
-                idleShareMicros,
-                silenceMicros,
-                maxSessions,
-                commitsPerSession,
-                commitsPerLane);
+        return with(draft -> {
+            draft.tailMicros = micros;
+            draft.tailBytes = bytes;
+        });
     }
 
     public GatewaySettings withRetentions(long deleteMicros, long idleMicros) {
-        return new GatewaySettings(
-                beatMicros,
-                tailMicros,
-                tailBytes,
-                tailBudgetBytes,
-                deleteMicros,
-                idleMicros,
-                silenceMicros,
-                maxSessions,
-                commitsPerSession,
-                commitsPerLane);
+        return with(draft -> {
+            draft.deleteRetentionMicros = deleteMicros;
+            draft.idleShareMicros = idleMicros;
+        });
     }
 
     public GatewaySettings withLimits(int sessions, int perSession, int perLane) {
-        return new GatewaySettings(
-                beatMicros,
-                tailMicros,
-                tailBytes,
-                tailBudgetBytes,
-                deleteRetentionMicros,
-                idleShareMicros,
-                silenceMicros,
-                sessions,
-                perSession,
-                perLane);
+        return with(draft -> {
+            draft.maxSessions = sessions;
+            draft.commitsPerSession = perSession;
+            draft.commitsPerLane = perLane;
+        });
+    }
+
+    private GatewaySettings with(Consumer<Draft> change) {
+        var draft = new Draft();
+        change.accept(draft);
+        return draft.finish();
+    }
+
+    /** A copy of these settings that can be changed. */
+    private final class Draft {
+        long beatMicros = beatMicros();
+        long tailMicros = tailMicros();
+        int tailBytes = tailBytes();
+        long tailBudgetBytes = tailBudgetBytes();
+        long deleteRetentionMicros = deleteRetentionMicros();
+        long idleShareMicros = idleShareMicros();
+        long silenceMicros = silenceMicros();
+        int maxSessions = maxSessions();
+        int commitsPerSession = commitsPerSession();
+        int commitsPerLane = commitsPerLane();
+
+        GatewaySettings finish() {
+            return new GatewaySettings(
+                    beatMicros,
+                    tailMicros,
+                    tailBytes,
+                    tailBudgetBytes,
+                    deleteRetentionMicros,
+                    idleShareMicros,
+                    silenceMicros,
+                    maxSessions,
+                    commitsPerSession,
+                    commitsPerLane);
+        }
     }
 }

@@ -30,8 +30,6 @@ final class Connection implements Link.Listener {
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
 
-    /** A session that sends more items than this in a tick is not read for a microsecond each. */
-    private static final int FREE_ITEMS_PER_TICK = 100_000;
     /** A live process probes far more often. A dead one must not keep others waiting for all of a long lease. */
     private static final long TURN_SILENCE_MICROS = Micros.ofMillis(1_500);
 
@@ -39,7 +37,7 @@ final class Connection implements Link.Listener {
 
     private final long number;
     private final Services services;
-    private final Link link;
+    private final Throttle throttle;
     private final Outlet outlet;
     private final Consumer<Connection> onClosed;
     private boolean greeted;
@@ -51,13 +49,10 @@ final class Connection implements Link.Listener {
     /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
     private long silenceMicros;
 
-    private long owedMicros;
-    private boolean resting;
-
     Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
         this.number = number;
         this.services = services;
-        this.link = link;
+        this.throttle = new Throttle(link);
         this.onClosed = onClosed;
         this.outlet = new Outlet(services.routes().loop(), link, services.counts(), this::beforeFlush);
     }
@@ -83,29 +78,11 @@ final class Connection implements Link.Listener {
                 ToGateway message = ToGateway.read(in);
                 take(message, in.position() - start - 1);
             }
-            charge(messages + MAX_ITEMS_PER_PACKET - in.itemsAllowed());
+            if (!closed) {
+                throttle.charge(messages + MAX_ITEMS_PER_PACKET - in.itemsAllowed());
+            }
         } catch (MalformedException malformed) {
             dismiss(new Problem(Code.MALFORMED, String.valueOf(malformed.getMessage())));
-        }
-    }
-
-    /** A large packet holds up the whole lane. It cannot be refused, as a bulk load sends such, but it can be rare. */
-    private void charge(long items) {
-        owedMicros += items;
-        if (owedMicros > FREE_ITEMS_PER_TICK && !resting && !closed) {
-            resting = true;
-            link.setReading(false);
-        }
-    }
-
-    private void payOff(long tickMicros) {
-        owedMicros = resting ? Math.max(0, owedMicros - tickMicros) : 0;
-        if (resting) {
-            silenceMicros = 0;
-            resting = owedMicros > 0;
-            if (!resting) {
-                link.setReading(true);
-            }
         }
     }
 
@@ -216,8 +193,8 @@ final class Connection implements Link.Listener {
     }
 
     void tick(long tickMicros) {
-        payOff(tickMicros);
-        silenceMicros += tickMicros;
+        silenceMicros = (throttle.isResting() ? 0 : silenceMicros) + tickMicros;
+        throttle.tick(tickMicros);
         if (silenceMicros
                 > (session == null ? HELLO_PATIENCE_MICROS : services.settings().silenceMicros())) {
             services.counts().sessionsDropped++;
