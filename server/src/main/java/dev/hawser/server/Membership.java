@@ -34,7 +34,7 @@ final class Membership {
         announced = layout;
         if (before == null) {
             world.joinCluster(directory.cluster());
-            LOG.info("Server {} belongs to cluster {}", self.id(), "%016x".formatted(directory.cluster()));
+            LOG.info("Server {} belongs to cluster {}", self.id(), Directory.nameOf(directory.cluster()));
         }
         for (ServerEntry server : layout.members()) {
             if (server.id() != self.id() && (before == null || !before.servers().contains(server))) {

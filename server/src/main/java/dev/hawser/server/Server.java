@@ -62,7 +62,6 @@ public final class Server {
 
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long TICK_MICROS = Micros.ofMillis(100);
-    private static final long STOP_STEP_PATIENCE_MICROS = Micros.ofSeconds(5);
 
     private final Loop loop;
     private final Control control;
@@ -75,13 +74,11 @@ public final class Server {
     private final List<Loop> lanes;
     private final @Nullable LocalReplicas replicas;
     private final @Nullable Gateway gateway;
+    private final Shutdown shutdown;
     private final List<Timer> timers = new ArrayList<>();
-    private final CompletableFuture<Void> halted = new CompletableFuture<>();
+
     private volatile @Nullable String logFailure;
     private volatile boolean ready;
-    private @Nullable CompletableFuture<Void> drained;
-    private boolean stopping;
-    private boolean halting;
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         Member self = settings.self();
@@ -115,6 +112,7 @@ public final class Server {
                 ? new Gateway(
                         settings.gateway(), mesh, clock, leaders, catalog, authenticator, world.loop("hub"), lanes)
                 : null;
+        shutdown = new Shutdown(control, replicas, gateway, this::fallSilent);
     }
 
     /**
@@ -128,7 +126,10 @@ public final class Server {
         if (existing != null || file.exists()) {
             throw new IllegalStateException(
                     "this data folder already belongs to %s, and a cluster is made only once. To make another, use an empty folder"
-                            .formatted(existing == null ? "a cluster" : "cluster %016x".formatted(existing.cluster())));
+                            .formatted(
+                                    existing == null
+                                            ? "a cluster"
+                                            : "cluster " + Directory.nameOf(existing.cluster())));
         }
         file.save(Directory.founded(founding));
     }
@@ -169,7 +170,7 @@ public final class Server {
      * next server can be restarted. Any thread may ask.
      */
     public boolean isReady() {
-        return ready;
+        return ready && !shutdown.hasBegun();
     }
 
     /** Gathers a report from the server's loops, and completes on one of them. Any thread may call it. */
@@ -182,38 +183,16 @@ public final class Server {
      * each of the first two. Any thread may call it.
      */
     public CompletableFuture<Void> stop() {
-        loop.execute(() -> {
-            if (!stopping) {
-                stopping = true;
-                ready = false;
-                CompletableFuture<Void> draining = drainGateway();
-                new Patience(loop, STOP_STEP_PATIENCE_MICROS).await(draining::isDone, this::handOverAndHalt);
-            }
-        });
-        return halted;
+        return shutdown.stop();
     }
 
     /** Closes the files without a word to anyone. Any thread may call it. */
     public CompletableFuture<Void> halt() {
-        loop.execute(() -> {
-            if (!halting) {
-                halting = true;
-                stopping = true;
-                ready = false;
-                timers.forEach(Timer::cancel);
-                courier.close(Mailbox.Kind.SERVER, 0);
-                CompletableFuture<Void> logs =
-                        replicas == null ? CompletableFuture.completedFuture(null) : replicas.close();
-                // A disk that fails to close has nothing more to lose.
-                var unused = CompletableFuture.allOf(logs, control.copy().close())
-                        .handle((all, failure) -> halted.complete(null));
-            }
-        });
-        return halted;
+        return shutdown.halt();
     }
 
     private void run(@Nullable Directory saved) {
-        if (halting) {
+        if (shutdown.isHalting()) {
             return;
         }
         var mailbox = new ServerMailbox(leaders, heartbeats, control.client(), survey, this::forceRejoin);
@@ -234,14 +213,13 @@ public final class Server {
     private void tick() {
         membership.keepRegistered();
         if (membership.isRemoved()) {
-            var unused = drainGateway();
+            shutdown.drainGateway();
         }
         if (replicas != null) {
             replicas.reconcile();
         }
         Directory directory = control.copy().latest();
-        ready = !stopping
-                && diskFailure() == null
+        ready = diskFailure() == null
                 && directory != null
                 && membership.isMember()
                 && (replicas == null || replicas.isCaughtUp(directory.layout()))
@@ -249,7 +227,7 @@ public final class Server {
     }
 
     private Heartbeats.Fitness fitness() {
-        return replicas == null || stopping || diskFailure() != null
+        return replicas == null || shutdown.hasBegun() || diskFailure() != null
                 ? new Heartbeats.Fitness(false, List.of())
                 : new Heartbeats.Fitness(true, replicas.fitToLead());
     }
@@ -274,27 +252,16 @@ public final class Server {
                         ofGateway,
                         (all, gatewayReport) -> new ServerReport(
                                 control.self(),
-                                ready,
+                                isReady(),
                                 control.copy().version(),
                                 diskFailure(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 gatewayReport.orElse(null)));
     }
 
-    private CompletableFuture<Void> drainGateway() {
-        if (drained == null) {
-            drained = gateway == null ? CompletableFuture.completedFuture(null) : gateway.drain();
-        }
-        return drained;
-    }
-
-    private void handOverAndHalt() {
-        if (replicas != null) {
-            replicas.beginStopping();
-        }
-        new Patience(loop, STOP_STEP_PATIENCE_MICROS).await(() -> replicas == null || !replicas.isHandingOver(), () -> {
-            var unused = halt();
-        });
+    private void fallSilent() {
+        timers.forEach(Timer::cancel);
+        courier.close(Mailbox.Kind.SERVER, 0);
     }
 
     private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {

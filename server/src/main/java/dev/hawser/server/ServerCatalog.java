@@ -94,11 +94,6 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public @Nullable ShareEntry share(int id) {
-        return control.copy().shares().get(id);
-    }
-
-    @Override
     public @Nullable ShareEntry share(String name) {
         Directory directory = control.copy().latest();
         boolean serving = directory != null && directory.provenance().phase() == Provenance.Phase.SERVING;

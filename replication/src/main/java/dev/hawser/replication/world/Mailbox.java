@@ -28,4 +28,9 @@ public record Mailbox(int server, Kind kind, int number) {
     public boolean equals(@Nullable Object other) {
         return other instanceof Mailbox that && server == that.server && kind == that.kind && number == that.number;
     }
+
+    /** Returns the mailbox of a server as a whole. */
+    public static Mailbox ofServer(int server) {
+        return new Mailbox(server, Kind.SERVER, 0);
+    }
 }

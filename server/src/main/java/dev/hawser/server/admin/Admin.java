@@ -107,7 +107,7 @@ public final class Admin {
             for (int server : group.running()) {
                 var order = new ToServer.ForceRejoin(
                         group.entry.number(), control.liveness().runOf(server));
-                courier.send(new Mailbox(server, Mailbox.Kind.SERVER, 0), order);
+                courier.send(Mailbox.ofServer(server), order);
             }
         }
         List<Integer> forced =

@@ -39,7 +39,7 @@ final class StatusDigest {
     ClusterStatus status() {
         Layout layout = directory.layout();
         return new ClusterStatus(
-                "%016x".formatted(directory.cluster()),
+                Directory.nameOf(directory.cluster()),
                 directory.version(),
                 layout.replicas(),
                 directory.shares().count(),

@@ -81,13 +81,13 @@ public final class Survey {
             return;
         }
         answering++;
-        var unused = ownReport
+        ownReport
                 .get()
                 .thenAccept(report -> slowLoop.execute(() -> {
                     var reply = new ToServer.Report(ask.request(), Json.write(new Reply(report, ownUsage.get())));
                     control.loop().execute(() -> {
                         answering--;
-                        courier.send(new Mailbox(from, Mailbox.Kind.SERVER, 0), reply);
+                        courier.send(Mailbox.ofServer(from), reply);
                     });
                 }));
     }
@@ -112,7 +112,7 @@ public final class Survey {
             return;
         }
         for (int server : round.awaited()) {
-            courier.send(new Mailbox(server, Mailbox.Kind.SERVER, 0), new ToServer.AskReport(number));
+            courier.send(Mailbox.ofServer(server), new ToServer.AskReport(number));
         }
         control.loop().schedule(REPEAT_MICROS, () -> ask(number));
     }

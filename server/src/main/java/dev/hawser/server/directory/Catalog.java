@@ -26,9 +26,6 @@ public interface Catalog extends Roster {
     String gatewayOn(int server);
 
     @Nullable
-    ShareEntry share(int id);
-
-    @Nullable
     ShareEntry share(String name);
 
     /**

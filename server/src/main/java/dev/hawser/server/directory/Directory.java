@@ -21,6 +21,11 @@ public record Directory(
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
+    /** Returns a cluster's id as people are shown it. */
+    public static String nameOf(long cluster) {
+        return "%016x".formatted(cluster);
+    }
+
     /** Returns the first version of a new cluster's directory. */
     public static Directory founded(Founding founding) {
         var provenance = new Provenance(
@@ -66,7 +71,7 @@ public record Directory(
 
     /** Decodes an update, or returns null if it leaves out more shares than are known. */
     public static @Nullable Directory decodeUpdate(Slice update, Shares known) {
-        var in = new ByteReader(update.array(), update.offset(), update.length());
+        ByteReader in = update.reader();
         long cluster = in.readLong();
         long version = in.readVarint();
         Secret secret = Secret.read(in);

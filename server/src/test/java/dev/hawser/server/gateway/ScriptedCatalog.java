@@ -64,8 +64,7 @@ final class ScriptedCatalog implements Catalog {
         return "server" + server;
     }
 
-    @Override
-    public @Nullable ShareEntry share(int id) {
+    private @Nullable ShareEntry share(int id) {
         return id >= 1 && id <= shares.size() ? shares.get(id - 1) : null;
     }
 

@@ -125,6 +125,6 @@ public final class Heartbeats {
     }
 
     private void send(int server, ToServer message) {
-        courier.send(new Mailbox(server, Mailbox.Kind.SERVER, 0), message);
+        courier.send(Mailbox.ofServer(server), message);
     }
 }

@@ -153,8 +153,6 @@ public final class DirectoryMachine implements StateMachine {
         Request request = proposal.request();
         Slice update =
                 request.version() >= directory.version() ? NO_UPDATE : directory.encodeUpdate(request.knownShares());
-        courier.send(
-                new Mailbox(proposal.server(), Mailbox.Kind.SERVER, 0),
-                new ToServer.Decided(request.number(), refusal, update));
+        courier.send(Mailbox.ofServer(proposal.server()), new ToServer.Decided(request.number(), refusal, update));
     }
 }

@@ -1,0 +1,87 @@
+package dev.hawser.server;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.gateway.Gateway;
+import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.LocalReplicas;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ways in which a server ends. An orderly stop drains the gateway, hands over leadership, and then halts. It runs on
+ * the control loop.
+ */
+final class Shutdown {
+    private static final long STEP_PATIENCE_MICROS = Micros.ofSeconds(5);
+
+    private final Control control;
+    private final @Nullable LocalReplicas replicas;
+    private final @Nullable Gateway gateway;
+    private final Runnable fallSilent;
+    private final Patience patience;
+    private final CompletableFuture<Void> halted = new CompletableFuture<>();
+    private @Nullable CompletableFuture<Void> drained;
+    private volatile boolean begun;
+    private boolean halting;
+
+    /** The task stops the server's timers and its own mailbox. */
+    Shutdown(Control control, @Nullable LocalReplicas replicas, @Nullable Gateway gateway, Runnable fallSilent) {
+        this.control = control;
+        this.replicas = replicas;
+        this.gateway = gateway;
+        this.fallSilent = fallSilent;
+        this.patience = new Patience(control.loop(), STEP_PATIENCE_MICROS);
+    }
+
+    /** Any thread may ask. */
+    boolean hasBegun() {
+        return begun;
+    }
+
+    boolean isHalting() {
+        return halting;
+    }
+
+    /** Any thread may call it. */
+    CompletableFuture<Void> stop() {
+        control.loop().execute(() -> {
+            if (!begun) {
+                begun = true;
+                patience.await(drainGateway()::isDone, this::handOver);
+            }
+        });
+        return halted;
+    }
+
+    /** Any thread may call it. */
+    CompletableFuture<Void> halt() {
+        control.loop().execute(this::closeAll);
+        return halted;
+    }
+
+    CompletableFuture<Void> drainGateway() {
+        if (drained == null) {
+            drained = gateway == null ? CompletableFuture.completedFuture(null) : gateway.drain();
+        }
+        return drained;
+    }
+
+    private void handOver() {
+        if (replicas != null) {
+            replicas.beginStopping();
+        }
+        patience.await(() -> replicas == null || !replicas.isHandingOver(), this::halt);
+    }
+
+    private void closeAll() {
+        if (halting) {
+            return;
+        }
+        halting = true;
+        begun = true;
+        fallSilent.run();
+        CompletableFuture<Void> logs = replicas == null ? CompletableFuture.completedFuture(null) : replicas.close();
+        // A disk that fails to close has nothing more to lose.
+        CompletableFuture.allOf(logs, control.copy().close()).handle((all, failure) -> halted.complete(null));
+    }
+}
