@@ -10,12 +10,8 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a session with some gateway, and decides the {@link ConnectionState}.
@@ -30,13 +26,8 @@ public final class Connection {
     /** Commits are refused after this long: 1.75 s, which leaves a tick to reach the next gateway. */
     private static final int DISCONNECTED_TICKS = 7;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final long TICK_MICROS = Micros.ofMillis(250);
     private static final int SETTLED_TICKS = 4;
-    private static final int MAX_WELCOME_TICKS = 12;
-    private static final long LOG_GAP_MICROS = Micros.ofSeconds(60);
-    private static final long FIRST_REDIAL_MICROS = Micros.ofMillis(40);
-    private static final long MAX_REDIAL_MICROS = Micros.ofSeconds(1);
 
     private final Loop loop;
     private final Dialer dialer;
@@ -48,17 +39,17 @@ public final class Connection {
     private final Waking waking = new Waking(DISCONNECTED_TICKS - 1);
     private final Lookout lookout;
     private final Alarm redial;
-    private final Map<String, String> troubleByGivenAddress = new ConcurrentSkipListMap<>();
+    private final Backoff backoff = new Backoff();
+    private final Troubles troubles;
     private @Nullable AddressBook addresses;
     private @Nullable Timer ticker;
     private @Nullable Session session;
     private long cluster;
-    private int failedSessions;
+
     private int silentTicks = DISCONNECTED_TICKS;
-    private long quietUntilMicros = Long.MIN_VALUE;
+
     private Set<Integer> unavailable = Set.of();
     private volatile ConnectionState state = ConnectionState.DISCONNECTED;
-    private volatile Problem trouble;
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
         this.settings = settings;
@@ -68,7 +59,7 @@ public final class Connection {
         tokens = new Tokens(settings.token(), settings.executor(), loop);
         lookout = new Lookout(loop, probes, this::scoutFor);
         redial = new Alarm(loop, this::dial);
-        trouble = new Problem(Problem.Code.UNAVAILABLE, "None of " + settings.addresses() + " has answered yet.");
+        troubles = new Troubles(settings.addresses());
     }
 
     public void start() {
@@ -83,12 +74,12 @@ public final class Connection {
 
     /** Returns why the last session ended, or could not be had. Any thread may call it. */
     public Problem trouble() {
-        return trouble;
+        return troubles.latest();
     }
 
     /** Says how each given address last failed, as one that is down could hide the reason. Any thread may call it. */
     public String troubleByAddress() {
-        return troubleByGivenAddress.isEmpty() ? trouble.text() : String.join(" ", troubleByGivenAddress.values());
+        return troubles.byAddress();
     }
 
     public Probes probes() {
@@ -160,7 +151,7 @@ public final class Connection {
     }
 
     public void close(Problem why) {
-        trouble = why;
+        troubles.onClosed(why);
         redial.cancel();
         lookout.onSessionEnded();
         if (ticker != null) {
@@ -175,8 +166,7 @@ public final class Connection {
     }
 
     private void dial() {
-        int patienceTicks =
-                Math.min(DEAD_LINK_TICKS + failedSessions / addresses().size(), MAX_WELCOME_TICKS);
+        int patienceTicks = backoff.patienceTicks(addresses().size());
         ToGateway.Hello hello = listener.hello(cluster, tokens.current());
         session = new Session(
                 this,
@@ -192,7 +182,7 @@ public final class Connection {
         tokens.refreshIfDue();
         if (waking.tickAndWasPaused(loop.nowMicros())) {
             // The back-off was earned by an outage that may be long over.
-            failedSessions = 0;
+            backoff.reset();
         }
         if (session != null && session.tickAndIsDead()) {
             abandon(session, "it does not answer");
@@ -204,10 +194,10 @@ public final class Connection {
 
     private void tend(Session current) {
         current.renew(tokens.current());
-        send(new ToGateway.Probe(probes.next(loop.nowMicros())));
+        probe();
         lookout.onProbed(current);
         if (current.ageTicks() >= SETTLED_TICKS) {
-            failedSessions = 0;
+            backoff.reset();
         }
         if (unavailable.isEmpty()) {
             hops.onHealthyTick();
@@ -217,6 +207,10 @@ public final class Connection {
         } else if (addresses().size() > 1 && hops.onDegradedTick(loop.random())) {
             abandon(current, "it cannot reach some of the open shares");
         }
+    }
+
+    private void probe() {
+        send(new ToGateway.Probe(probes.next(loop.nowMicros())));
     }
 
     private @Nullable Scout scoutFor(Session silent, int alreadyOut) {
@@ -262,7 +256,7 @@ public final class Connection {
         }
         cluster = welcome.cluster();
         learn(welcome.gateways());
-        send(new ToGateway.Probe(probes.next(loop.nowMicros())));
+        probe();
         updateState();
         listener.onWelcome(welcome);
     }
@@ -295,21 +289,12 @@ public final class Connection {
     }
 
     private void abandon(Session lost, Problem problem) {
-        if (lost.isWelcomed() && loop.nowMicros() >= quietUntilMicros) {
-            quietUntilMicros = loop.nowMicros() + LOG_GAP_MICROS;
-            LOG.info("Reconnecting, which is logged at most once a minute. {}", problem.text());
-        }
+        troubles.onLost(lost, addresses().isGiven(lost.address), problem, loop.nowMicros());
         lost.close();
         lookout.onSessionEnded();
         session = null;
-        trouble = problem;
-        if (addresses().isGiven(lost.address)) {
-            troubleByGivenAddress.put(lost.address, problem.text());
-        }
         tokens.refresh();
-        int failedPasses = Math.min(failedSessions++ / addresses().size(), 10);
-        long spreadMicros = Math.min(FIRST_REDIAL_MICROS << failedPasses, MAX_REDIAL_MICROS);
-        redial.ringBy(loop.nowMicros() + loop.random().nextLong(spreadMicros));
+        redial.ringBy(loop.nowMicros() + backoff.failAndDrawMicros(addresses().size(), loop.random()));
         listener.onSessionLost();
     }
 

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * of the pages and at most one tail.
  */
 public final class Contents {
-    public static final Contents EMPTY = new Contents(Pages.EMPTY);
 
     /** Either the pages alone, or a tail up to a length. */
     private record Form(@Nullable Pages pages, @Nullable Tail tail, int length) {}

@@ -119,12 +119,6 @@ public final class ShareWriter implements ShareReader {
         return null;
     }
 
-    /** Returns whether a failed guard on the key means that a counter would leave its bounds. */
-    public boolean bounds(Key key) {
-        return guards.stream()
-                .anyMatch(guard -> guard instanceof Guard.Between && guard.key().equals(key));
-    }
-
     /** Returns this share's part of the attempt, given the share's number. Nothing may be added afterwards. */
     public Part toPart(int share) {
         List<Write> kept = writes;
