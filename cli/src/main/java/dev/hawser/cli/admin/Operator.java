@@ -1,7 +1,8 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
+import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;

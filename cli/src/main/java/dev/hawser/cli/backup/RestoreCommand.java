@@ -1,8 +1,7 @@
-package dev.hawser.cli;
+package dev.hawser.cli.backup;
 
-import dev.hawser.cli.backup.BackupFile;
-import dev.hawser.cli.backup.Manifest;
-import dev.hawser.cli.backup.Restorer;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +19,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Make the cluster with 'hawser init --for-restore', and start its servers. It serves nothing until"
                         + " this command has finished. If the command is interrupted, run it again.")
-final class RestoreCommand extends PrintingCommand {
+public final class RestoreCommand extends PrintingCommand {
     private static final Duration DEADLINE = Duration.ofMinutes(2);
 
     @Mixin

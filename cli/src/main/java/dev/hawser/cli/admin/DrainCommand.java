@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
         name = "drain",
         header = "Move a server's leaders and replicas to other servers.",
         description = "Its replicas stay if there is no other server to take them. A restart needs no drain.")
-final class DrainCommand extends ChangeCommand {
+public final class DrainCommand extends ChangeCommand {
     @Parameters(paramLabel = "SERVER", description = "The server's id.")
     private int id;
 

@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.setup;
 
 import dev.hawser.launch.FixedHeap;
 import dev.hawser.launch.Jdk;

@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.common;
 
 import java.io.PrintWriter;
 import java.util.Objects;
@@ -8,15 +8,15 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** A subcommand that writes to the command line's own streams, which a test can replace. */
-abstract class PrintingCommand implements Callable<Integer> {
+public abstract class PrintingCommand implements Callable<Integer> {
     @Spec
     private @Nullable CommandSpec spec;
 
-    final PrintWriter out() {
+    protected final PrintWriter out() {
         return Objects.requireNonNull(spec).commandLine().getOut();
     }
 
-    final PrintWriter err() {
+    protected final PrintWriter err() {
         return Objects.requireNonNull(spec).commandLine().getErr();
     }
 }

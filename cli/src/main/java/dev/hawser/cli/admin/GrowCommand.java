@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
         header = "Add groups, which take the shares created from now on.",
         description =
                 "Existing shares stay in their groups, and groups cannot be removed. To add a server, just start it.")
-final class GrowCommand extends ChangeCommand {
+public final class GrowCommand extends ChangeCommand {
     @Option(
             names = "--groups",
             required = true,

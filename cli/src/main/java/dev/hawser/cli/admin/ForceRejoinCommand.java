@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
         description =
                 "Replicas that have restarted wait until they know that they have missed nothing. This tells them to"
                         + " stop waiting. It is a last resort: read docs/operations.md first.")
-final class ForceRejoinCommand extends ChangeCommand {
+public final class ForceRejoinCommand extends ChangeCommand {
     @Option(names = "--group", paramLabel = "N", description = "The group. Without it: every group that has no leader.")
     private @Nullable Integer group;
 

@@ -1,5 +1,7 @@
-package dev.hawser.cli;
+package dev.hawser.cli.setup;
 
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.launch.ClusterFolder;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
@@ -18,8 +20,7 @@ import picocli.CommandLine.Option;
         name = "cluster",
         header = "Start or stop a cluster on this machine.",
         subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class})
-final class ClusterCommand {
-    static final String DEFAULT_FOLDER = ".hawser/cluster";
+public final class ClusterCommand {
 
     private ClusterCommand() {}
 
@@ -30,7 +31,7 @@ final class ClusterCommand {
                     + " running, and the options for a new cluster are refused.")
     static final class Up extends PrintingCommand {
         @Option(names = "--folder", paramLabel = "FOLDER", description = "Where configurations, data and logs go.")
-        private Path path = Path.of(DEFAULT_FOLDER);
+        private Path path = Path.of(ConnectOptions.LOCAL_FOLDER);
 
         @ArgGroup(validate = false, heading = "%nFor a new cluster:%n")
         private @Nullable Shape shape;
@@ -115,7 +116,7 @@ final class ClusterCommand {
     @Command(name = "down", header = "Stop the local cluster. Its data stays, unless --delete is given.")
     static final class Down extends PrintingCommand {
         @Option(names = "--folder", paramLabel = "FOLDER", description = "The folder that 'cluster up' used.")
-        private Path path = Path.of(DEFAULT_FOLDER);
+        private Path path = Path.of(ConnectOptions.LOCAL_FOLDER);
 
         @Option(names = "--delete", description = "Also delete the cluster, with all its data.")
         private boolean delete;

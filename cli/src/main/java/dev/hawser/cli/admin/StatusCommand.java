@@ -1,5 +1,7 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import java.time.Duration;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
             "1:the cluster could not be asked, or --wait ran out",
             "3:something needs attention"
         })
-final class StatusCommand extends PrintingCommand {
+public final class StatusCommand extends PrintingCommand {
     private static final int NEEDS_ATTENTION = 3;
 
     @Mixin

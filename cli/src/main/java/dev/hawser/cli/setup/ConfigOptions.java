@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.setup;
 
 import dev.hawser.server.host.config.ServerConfig;
 import java.nio.file.Path;

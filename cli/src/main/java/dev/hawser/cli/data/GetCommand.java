@@ -1,9 +1,11 @@
-package dev.hawser.cli;
+package dev.hawser.cli.data;
 
 import dev.hawser.Hawser;
 import dev.hawser.ShareInspector;
 import dev.hawser.ShareInspector.Item;
 import dev.hawser.Snapshot;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Objects are printed one to a line: collection, key and JSON, with tabs between. A single object is"
                         + " printed as its JSON alone. All are from one snapshot, which holds every commit confirmed before.")
-final class GetCommand extends PrintingCommand {
+public final class GetCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 

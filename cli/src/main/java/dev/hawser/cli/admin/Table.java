@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
 import java.util.ArrayList;
 import java.util.Arrays;

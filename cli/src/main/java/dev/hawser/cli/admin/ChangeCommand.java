@@ -1,5 +1,7 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.server.admin.ClusterStatus;
 import java.time.Duration;
 import java.util.Optional;

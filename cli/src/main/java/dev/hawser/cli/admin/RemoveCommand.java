@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
         name = "remove",
         header = "Take a server, running or dead, out of the cluster for good.",
         description = "Its replicas are rebuilt on other servers first. Its id can never be used again.")
-final class RemoveCommand extends ChangeCommand {
+public final class RemoveCommand extends ChangeCommand {
     @Parameters(paramLabel = "SERVER", description = "The server's id.")
     private int id;
 

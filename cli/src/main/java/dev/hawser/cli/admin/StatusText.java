@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.admin;
 
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.server.admin.ClusterStatus;

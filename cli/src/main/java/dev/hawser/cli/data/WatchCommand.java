@@ -1,10 +1,12 @@
-package dev.hawser.cli;
+package dev.hawser.cli.data;
 
 import dev.hawser.Changes;
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Parameters;
         header = "Print the objects of some shares as they change, until interrupted.",
         description = "Each line has the cluster time, share, collection, key and JSON, with tabs between. Lines with"
                 + " one time are one snapshot's changes: whole commits, merged if they came close together.")
-final class WatchCommand extends PrintingCommand {
+public final class WatchCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 

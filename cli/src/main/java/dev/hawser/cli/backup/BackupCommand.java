@@ -1,8 +1,8 @@
-package dev.hawser.cli;
+package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
-import dev.hawser.cli.backup.Cut;
-import dev.hawser.cli.backup.Manifest;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
         header = "Write one consistent cut of all shares to a file.",
         description = "The cluster goes on working. The cut holds every commit that was confirmed before the command"
                 + " began. This process, and the gateway that it uses, each need the memory for a copy of all shares.")
-final class BackupCommand extends PrintingCommand {
+public final class BackupCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 

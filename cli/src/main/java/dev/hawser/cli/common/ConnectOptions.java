@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.common;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
@@ -13,6 +13,9 @@ import picocli.CommandLine.Option;
 
 /** How a command reaches a cluster. With no options it finds the one that {@code hawser cluster up} started here. */
 public final class ConnectOptions {
+    /** Where {@code hawser cluster up} keeps a cluster, unless it is told otherwise. */
+    public static final String LOCAL_FOLDER = ".hawser/cluster";
+
     @Option(
             names = {"-c", "--connect"},
             paramLabel = "ADDRESSES",
@@ -61,7 +64,7 @@ public final class ConnectOptions {
     }
 
     private static HawserBuilder localBuilder() {
-        var local = new ClusterFolder(Path.of(ClusterCommand.DEFAULT_FOLDER));
+        var local = new ClusterFolder(Path.of(LOCAL_FOLDER));
         if (local.ids().isEmpty()) {
             return Hawser.builder(ServerConfig.DEFAULT_ADDRESS);
         }

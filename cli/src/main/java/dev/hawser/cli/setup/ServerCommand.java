@@ -1,4 +1,4 @@
-package dev.hawser.cli;
+package dev.hawser.cli.setup;
 
 import dev.hawser.server.host.ServerMain;
 import java.util.concurrent.Callable;
@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
         header = "Run one server, until it is told to stop.",
         description = "A server with an empty data folder joins the cluster of its seeds. To create a cluster, run"
                 + " 'hawser init' first. SIGTERM makes it hand over its leaderships and end.")
-final class ServerCommand implements Callable<Integer> {
+public final class ServerCommand implements Callable<Integer> {
     @Mixin
     private final ConfigOptions config = new ConfigOptions();
 

@@ -1,8 +1,10 @@
-package dev.hawser.cli;
+package dev.hawser.cli.data;
 
 import dev.hawser.Hawser;
 import dev.hawser.Resolution;
 import dev.hawser.TransactionId;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Parameters;
         description = "If it has not committed, this makes sure that it never will.",
         exitCodeListHeading = "%nExit status:%n",
         exitCodeList = {"0:committed", "3:aborted", "4:expired", "5:still unknown"})
-final class ResolveCommand extends PrintingCommand {
+public final class ResolveCommand extends PrintingCommand {
     private static final int COMMITTED = 0;
     private static final int ABORTED = 3;
     private static final int EXPIRED = 4;

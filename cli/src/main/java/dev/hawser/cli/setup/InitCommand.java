@@ -1,5 +1,6 @@
-package dev.hawser.cli;
+package dev.hawser.cli.setup;
 
+import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.SharePlacement;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
         header = "Create a cluster.",
         description = "Run it once, for one server, before that server first starts. The cluster's first members are"
                 + " that server and its seeds. The others need no init: they start with empty data folders.")
-final class InitCommand extends PrintingCommand {
+public final class InitCommand extends PrintingCommand {
     @Mixin
     private final ConfigOptions options = new ConfigOptions();
 

@@ -1,5 +1,6 @@
-package dev.hawser.cli;
+package dev.hawser.cli.setup;
 
+import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.launch.TrialSecurity;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Parameters;
         name = "security",
         header = "Make certificates and tokens for a trial.",
         subcommands = {SecurityCommand.Init.class, SecurityCommand.Token.class})
-final class SecurityCommand {
+public final class SecurityCommand {
     private static final String DEFAULT_FOLDER = ".hawser/security";
 
     private SecurityCommand() {}
