@@ -14,13 +14,13 @@ bugs lie just outside that.
 2. **One lawful commit could stop a leader.** A place in a list is a few bytes, but it may respread its neighbours. 8,000 inserts at one anchor, with ids of 900 bytes, made a
    feed step of 171 MB, and the mesh takes 96. No limit on the attempt can prevent that, as the size depends on the state. A step over 38 MB is now left out of the feed:
    hubs find a gap and copy afresh, and watchers get a catch-up. On one embedded server, that commit stopped the server before and commits now. `FeedTailTest`.
-   The entry is still built in memory, and nothing bounds that.
+   That commit is now denied: see [below](#what-one-commit-may-cost).
 3. **Half a commit, by way of a catch-up.** A client knew that a commit in doubt had reached another share only from that share's entries, and a net change or a first copy has none.
    Holding every view that has a doubt after a catch-up would have stopped all views for as long as a third group is down. So a doubt now names the shares written elsewhere, and the view waits only while one of those is open and
    lacks the doubt. The price: an open of such a share waits too. Groups learn those shares from empty parts, four or five bytes each, which left the log's format alone. `ViewsTest`, `ParkingTest`.
 4. **An id's owner could be chosen.** It was an unkeyed 31-bit hash of the token's subject. A wider hash would have changed every id on the wire and in the API, so it is now keyed with a secret
    in the directory. A restored cluster has a new secret, and answers *expired* for older ids of any owner. `JwtAuthenticatorTest`, `AccessTest`.
-5. **Too many small writes were reported as unknown.** A gateway decodes two million items of a packet, and ended the session each time that the attempt was sent again. The Java client now refuses it. `OutcomesTest`.
+5. **Too many small writes were reported as unknown.** A gateway then decoded two million items of a packet, and ended the session each time that the attempt was sent again. The Java client now refuses it. `OutcomesTest`.
 
 Nothing was found in the last voter, the lag, relayed parts, detours, the unlogged no, escrow, the ledger's floors, rejoining, or the second flight of appends.
 

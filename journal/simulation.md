@@ -32,11 +32,12 @@ None gave a wrong answer. All cost progress.
 4. **A new group never elected a leader** (2 seeds of 20,000). Replication's own tests had just found a livelock of cold starts, and it has not
    recurred since that fix.
 5. **A forged resolve shut honest ids out of a new group.** The directory fenced births up to a second ahead, and a group added
-   then refused everything born before that. A birth is now fenced only once it has come.
+   then refused everything born before that. A birth is now fenced only once it has come. `DirectoryTest` pins it.
 6. **The fix for bug 1 parked fresh attempts** when cluster time leapt, which cost a waiting transaction its rank. The leader must now
-   also have waited one round of asking on its own clock.
+   also have waited one round of asking on its own clock. `ParkingTest` pins it, at the third try: a leap on the gateway's own clock made it
+   hold attempts back, so the time reached the leader too late, and the test passed without the fix.
 7. **An honest resolve failed** at a gateway that had yet to hear of a leap of hours in cluster time. It is now left to the directory, which
-   waits. This one came up by chance in a run with a trap planted, and was diagnosed from its message, not replayed.
+   waits. This one came up by chance in a run with a trap planted, and was diagnosed from its message, not replayed. `ResolveTest` pins it.
 
 One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 
