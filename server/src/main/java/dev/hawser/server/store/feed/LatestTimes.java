@@ -18,7 +18,7 @@ public final class LatestTimes {
     private static final int MAX_WAITING = 4096;
     private static final long NOTICEABLE_WAIT_MICROS = Micros.ofMillis(50);
 
-    private record Question(int server, long round, long mustClose) {}
+    private record Question(int server, long round, long highestProposal) {}
 
     private final GroupContext context;
     private final GroupState state;
@@ -31,23 +31,28 @@ public final class LatestTimes {
 
     /** Takes a question, once the log has shown that this replica still led after it arrived. */
     public void onConfirmed(int server, long round) {
-        long mustClose = 0;
+        long highestProposal = 0;
         for (Prepared prepared : state.undecided().all()) {
             if (prepared.holdsViewsBack()) {
-                mustClose = Math.max(mustClose, prepared.proposal());
+                highestProposal = Math.max(highestProposal, prepared.proposal());
             }
         }
         if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Question(server, round, mustClose));
+            waiting.add(new Question(server, round, highestProposal));
         }
         if (state.last() - state.closed().lowest() > NOTICEABLE_WAIT_MICROS) {
             context.sendToHub(server, new ToHub.Reached(context.group(), round));
         }
     }
 
-    public void onApplied(long closed) {
+    public void onApplied() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        // The closed times would not do. They pass an attempt's proposal as soon as its time is known.
+        long undecidedFrom = state.undecided().lowestHoldingProposal();
         waiting.removeIf(question -> {
-            if (closed < question.mustClose()) {
+            if (undecidedFrom <= question.highestProposal()) {
                 return false;
             }
             context.sendToHub(question.server(), new ToHub.Latest(context.group(), question.round(), state.last()));

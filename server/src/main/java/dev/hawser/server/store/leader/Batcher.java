@@ -89,12 +89,16 @@ final class Batcher {
     /** Logs a commit once the stamps reach its time. Sooner would drag them forward. */
     void logAt(long time, Command command, Callback callback) {
         noteComing(time);
-        if (time <= stamp()) {
-            log(command, callback);
-        } else {
+        if (isEarlyFor(time)) {
             early.add(new Due(time, new Item(command, callback)));
             catchUp();
+        } else {
+            log(command, callback);
         }
+    }
+
+    boolean isEarlyFor(long time) {
+        return stamp() < time;
     }
 
     /** Logs the command with the next batch, but does not start one that a more urgent command would have to wait for. */

@@ -152,7 +152,7 @@ public final class Leader {
         feeds.onApplied();
         copies.onFed(result.step().entries().length);
         batcher.onApplied(result.votes());
-        latestTimes.onApplied(result.step().closed().lowest());
+        latestTimes.onApplied();
         recheck();
         // Forgetting a little with every few batches avoids one long stall.
         if (context.nowMicros() - forgotAtMicros >= Leaders.ANNOUNCE_PERIOD_MICROS && batcher.isBusy()) {

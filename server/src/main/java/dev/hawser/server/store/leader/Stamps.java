@@ -21,13 +21,12 @@ final class Stamps {
     private static final long SLOWEST_MICROS = Micros.ofMillis(10);
 
     private static final double SMOOTHING = 1.0 / 16;
-    private static final double HEADROOM_VOTE_WAITS = 1.3;
 
-    /** Another group may have just begun a round, and only the one after that logs the present. */
-    private static final double LAG_ROUNDS = 2;
+    /** The mean wait for votes shows how long other groups take to log something. Most take less than this many. */
+    private static final double VOTE_WAITS = 1.3;
 
     /** No proposal lies further ahead of its leader's clock. */
-    static final long MAX_HEADROOM_MICROS = (long) (HEADROOM_VOTE_WAITS * SLOWEST_MICROS);
+    static final long MAX_HEADROOM_MICROS = (long) (VOTE_WAITS * SLOWEST_MICROS);
 
     /** A group that awaits votes for less than this part of the time seldom holds anybody back. */
     private static final double BUSY_PART = 0.2;
@@ -53,13 +52,13 @@ final class Stamps {
     /** Returns the time for a batch that is proposed now. */
     long stamp() {
         boolean viewsSpanGroups = isRecent(votesInAtMicros);
-        return clock.now() - (viewsSpanGroups && isRecent(queuedAtMicros) ? (long) (LAG_ROUNDS * roundMicros) : 0);
+        return clock.now() - (viewsSpanGroups && isRecent(queuedAtMicros) ? marginMicros() : 0);
     }
 
     /** Returns the proposal for the attempts that such a batch prepares. */
     long proposal() {
         boolean busy = voteWaitMicros > BUSY_PART * votesGapMicros && isRecent(votesInAtMicros);
-        return clock.now() + (busy ? (long) (HEADROOM_VOTE_WAITS * voteWaitMicros) : 0);
+        return clock.now() + (busy ? marginMicros() : 0);
     }
 
     /** Notes how long a batch took from being proposed to being applied. */
@@ -77,6 +76,10 @@ final class Stamps {
 
     void onLongQueue() {
         queuedAtMicros = nowMicros.getAsLong();
+    }
+
+    private long marginMicros() {
+        return (long) (VOTE_WAITS * voteWaitMicros);
     }
 
     private boolean isRecent(long atMicros) {

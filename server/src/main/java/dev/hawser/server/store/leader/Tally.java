@@ -71,7 +71,7 @@ final class Tally {
     /** Returns the decision on the attempt that this group prepared, or null while votes are missing. */
     @Nullable
     Command decision(Prepared prepared) {
-        if (commitTime >= prepared.proposal()) {
+        if (commitTime >= prepared.earliestTime()) {
             return new Command.Commit(prepared.id(), commitTime);
         }
         // A commit below this group's proposal was made without its vote, so it is that of an earlier use of the id.
@@ -79,6 +79,6 @@ final class Tally {
             return new Command.Abort(prepared.id());
         }
         long others = proposalOfAllOthers(prepared.groups());
-        return others > 0 ? new Command.Commit(prepared.id(), Math.max(others, prepared.proposal())) : null;
+        return others > 0 ? new Command.Commit(prepared.id(), Math.max(others, prepared.earliestTime())) : null;
     }
 }

@@ -234,6 +234,9 @@ final class VoteExchange {
         tally.closing = decision != null;
         if (decision instanceof Command.Commit commit) {
             stamps.onVotesIn(context.nowMicros() - tally.votedAtMicros);
+            if (commit.time() > prepared.proposal() && batcher.isEarlyFor(commit.time())) {
+                batcher.logSoon(new Command.Raise(attempt, commit.time()), unused -> {});
+            }
             batcher.logAt(commit.time(), commit, unused -> tallies.remove(attempt));
         } else if (decision != null) {
             batcher.log(decision, unused -> tallies.remove(attempt));

@@ -95,6 +95,8 @@ public final class Applier {
             return earlier != null ? earlier : deny(deny.attempt(), deny.denial());
         } else if (command instanceof Command.Commit commit) {
             commitPrepared(commit.attempt(), commit.time());
+        } else if (command instanceof Command.Raise raise) {
+            raise(raise.attempt(), raise.time());
         } else if (command instanceof Command.Abort abort) {
             abortPrepared(abort.attempt());
         } else if (command instanceof Command.Park park) {
@@ -128,7 +130,7 @@ public final class Applier {
             return new Vote.Committed(time);
         }
         long proposal = Math.max(state.last + 1, earliestProposal);
-        state.undecided.add(new Prepared(command.groups(), attempt, proposal, false));
+        state.undecided.add(new Prepared(command.groups(), attempt, proposal));
         return new Vote.Yes(proposal);
     }
 
@@ -143,7 +145,8 @@ public final class Applier {
         if (prepared == null) {
             return;
         }
-        invariant(time >= prepared.proposal(), "a commit at %s lies below the proposal %s", time, prepared.proposal());
+        long earliest = prepared.earliestTime();
+        invariant(time >= earliest, "a commit at %s lies below its earliest time %s", time, earliest);
         // Even a group that was only read does this, so that whoever overwrites those reads commits later.
         state.last = Math.max(state.last, time);
         Attempt attempt = prepared.attempt();
@@ -154,6 +157,13 @@ public final class Applier {
             }
         });
         state.ledger.recordCommit(attempt, time);
+    }
+
+    private void raise(AttemptId id, long time) {
+        Prepared prepared = state.undecided.get(id);
+        if (prepared != null) {
+            prepared.raiseTo(time);
+        }
     }
 
     private void abortPrepared(AttemptId id) {
@@ -172,13 +182,14 @@ public final class Applier {
         if (prepared == null || prepared.isParked()) {
             return;
         }
-        // The doubt starts at the proposal, the lowest time at which another group could show the commit.
-        state.last = Math.max(state.last, prepared.proposal());
+        // The doubt starts at the lowest time at which another group could show the commit.
+        long time = prepared.earliestTime();
+        state.last = Math.max(state.last, time);
         Attempt attempt = prepared.attempt();
         List<Integer> otherShares =
                 attempt.parts().stream().filter(Part::isEmpty).map(Part::share).toList();
-        publish(attempt, prepared.proposal(), (part, entry) -> {
-            var doubt = new Doubt(id.id(), spansWritten(part, prepared.proposal()), otherShares);
+        publish(attempt, time, (part, entry) -> {
+            var doubt = new Doubt(id.id(), spansWritten(part, time), otherShares);
             entry.apply(new Change.Put(Doubt.keyOf(id.id(), id.number()), doubt.toObject()));
         });
         prepared.park();

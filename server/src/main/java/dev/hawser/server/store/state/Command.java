@@ -57,6 +57,15 @@ public sealed interface Command {
         }
     }
 
+    /** Notes the time at which a prepared attempt will commit, so that its shares can close up to that. */
+    record Raise(AttemptId attempt, long time) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(9));
+            out.writeVarint(time);
+        }
+    }
+
     /** Drops a prepared attempt, on which some participant has voted no. */
     record Abort(AttemptId attempt) implements Command {
         @Override
@@ -101,6 +110,7 @@ public sealed interface Command {
             case 7 -> new Forget(in.readVarint(), in.readVarint(), in.readVarint());
             case 8 ->
                 new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean(), in.readVarint());
+            case 9 -> new Raise(AttemptId.read(in), in.readVarint());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

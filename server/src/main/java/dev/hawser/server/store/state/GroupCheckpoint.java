@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * and the shares. Freezing copies no objects, so it does not stall commits.
  */
 public final class GroupCheckpoint implements StateMachine.Checkpoint {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private enum Kind {
         HEADER,
@@ -67,7 +67,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         var in = new ByteReader(chunk);
         switch (in.readEnum(Kind.values())) {
             case HEADER -> {
-                ByteReader.require(in.readInt() == VERSION, "the checkpoint was written by a newer version of Hawser");
+                ByteReader.require(in.readInt() == VERSION, "the checkpoint was written by another version of Hawser");
                 state.index = in.readVarint();
                 state.last = in.readVarint();
                 state.highestPartner = in.readInt();

@@ -16,13 +16,15 @@ public final class Prepared {
     private final long proposal;
     private final List<Claim> claims;
     private final boolean writes;
+    private long earliestTime;
     private boolean parked;
 
-    Prepared(List<Integer> groups, Attempt attempt, long proposal, boolean parked) {
+    Prepared(List<Integer> groups, Attempt attempt, long proposal) {
         this.groups = groups;
         this.attempt = attempt;
         this.proposal = proposal;
-        this.parked = parked;
+        this.earliestTime = proposal;
+
         id = AttemptId.of(attempt);
         claims = Claim.of(attempt);
         writes = !attempt.writesNothing();
@@ -40,11 +42,16 @@ public final class Prepared {
         return proposal;
     }
 
+    /** Returns the lowest time at which it could commit: its proposal, until the others' are known. */
+    public long earliestTime() {
+        return earliestTime;
+    }
+
     public boolean isParked() {
         return parked;
     }
 
-    /** Tells whether the closed times of the shares that it writes must stay below its proposal. */
+    /** Tells whether the closed times of the shares that it writes must stay below its time. */
     public boolean holdsViewsBack() {
         return writes && !parked;
     }
@@ -57,20 +64,28 @@ public final class Prepared {
         return claims;
     }
 
+    void raiseTo(long commitTime) {
+        earliestTime = Math.max(earliestTime, commitTime);
+    }
+
     void park() {
         parked = true;
     }
 
     /** Returns an encoder of the attempt as it is now, which any thread may run. */
     Consumer<ByteWriter> freeze() {
+        long earliestNow = earliestTime;
         boolean parkedNow = parked;
         return out -> {
             attempt.write(out.writeInts(groups));
-            out.writeVarint(proposal).writeBoolean(parkedNow);
+            out.writeVarint(proposal).writeVarint(earliestNow).writeBoolean(parkedNow);
         };
     }
 
     static Prepared read(ByteReader in) {
-        return new Prepared(in.readList(ByteReader::readInt), Attempt.read(in), in.readVarint(), in.readBoolean());
+        var prepared = new Prepared(in.readList(ByteReader::readInt), Attempt.read(in), in.readVarint());
+        prepared.earliestTime = in.readVarint();
+        prepared.parked = in.readBoolean();
+        return prepared;
     }
 }

@@ -47,6 +47,17 @@ public final class Undecided {
         return attempts.keySet().stream().anyMatch(attempt -> attempt.id().equals(id));
     }
 
+    /** Returns the lowest proposal of the attempts that hold views back, or the highest of all times. */
+    public long lowestHoldingProposal() {
+        long lowest = Long.MAX_VALUE;
+        for (Prepared prepared : attempts.values()) {
+            if (prepared.holdsViewsBack()) {
+                lowest = Math.min(lowest, prepared.proposal());
+            }
+        }
+        return lowest;
+    }
+
     /** Returns the time, lowered to lie below the proposal of each attempt. */
     long belowAll(long time) {
         long result = time;
@@ -60,10 +71,10 @@ public final class Undecided {
     NavigableMap<Integer, Long> holdsBelow(long time) {
         NavigableMap<Integer, Long> heldByShare = new TreeMap<>();
         for (Prepared prepared : attempts.values()) {
-            if (prepared.holdsViewsBack() && prepared.proposal() <= time) {
+            if (prepared.holdsViewsBack() && prepared.earliestTime() <= time) {
                 for (Part part : prepared.attempt().parts()) {
                     if (!part.writes().isEmpty()) {
-                        heldByShare.merge(part.share(), prepared.proposal() - 1, Math::min);
+                        heldByShare.merge(part.share(), prepared.earliestTime() - 1, Math::min);
                     }
                 }
             }

@@ -43,7 +43,7 @@ class StampsTest {
     void aGroupLagsOnlyWhileWritersQueue() {
         exchangeVotesEvery(Micros.ofMillis(1));
         stamps.onLongQueue();
-        assertThat(clock.now() - stamps.stamp()).isBetween(ROUND_MICROS, 2 * ROUND_MICROS);
+        assertThat(clock.now() - stamps.stamp()).isBetween(2 * ROUND_MICROS, 3 * ROUND_MICROS);
 
         exchangeVotesEvery(Micros.ofMillis(5));
         assertThat(stamps.stamp()).isEqualTo(clock.now());

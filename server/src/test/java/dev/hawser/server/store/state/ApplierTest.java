@@ -90,6 +90,20 @@ class ApplierTest {
     }
 
     @Test
+    void onceTheCommitsTimeIsKnownItsShareClosesUpToThat() {
+        Attempt move = group.attempt(put(A));
+        group.prepare(move);
+        Vote vote = group.state().voteOn(AttemptId.of(move));
+        group.apply(new Command.Raise(AttemptId.of(move), 1_000));
+        group.commit(group.attempt(put(B)));
+        group.restartFromCheckpoint();
+
+        assertThat(group.state().closed().ofShare(SHARE))
+                .isEqualTo(group.state().last());
+        assertThat(group.state().voteOn(AttemptId.of(move))).isEqualTo(vote);
+    }
+
+    @Test
     void parkingFreesTheClosedTimeAndLeavesADoubtUntilTheDecision() {
         Attempt move = group.attempt(put(A));
         group.prepare(move);
