@@ -1,4 +1,4 @@
-/** The {@code bench} and {@code demo} commands. {@code docs/benchmarks.md} says how they measure. */
+/** The {@code bench} command and its options. {@code docs/benchmarks.md} says how it measures. */
 @NullMarked
 package dev.hawser.bench;
 

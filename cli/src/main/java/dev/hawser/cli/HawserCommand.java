@@ -3,7 +3,7 @@ package dev.hawser.cli;
 import dev.hawser.HawserException;
 import dev.hawser.audit.AuditCommand;
 import dev.hawser.bench.BenchCommand;
-import dev.hawser.bench.DemoCommand;
+import dev.hawser.bench.demo.DemoCommand;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;

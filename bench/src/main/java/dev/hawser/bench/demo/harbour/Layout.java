@@ -1,4 +1,4 @@
-package dev.hawser.bench.harbour;
+package dev.hawser.bench.demo.harbour;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
-package dev.hawser.bench;
+package dev.hawser.bench.demo;
 
-import dev.hawser.bench.harbour.Harbour;
+import dev.hawser.bench.demo.harbour.Harbour;
 import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.report.Report;
