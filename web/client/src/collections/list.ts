@@ -2,7 +2,7 @@ import { NO_BYTES, readFields } from '../kernel/fields.js';
 import { type Key, keyOfBytes, keyOfText, textOfKey, withPrefix } from '../kernel/keys.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/draft.js';
-import { checkedKey, Kind } from '../values/collection-keys.js';
+import { checkedKey, Kind, ListPart } from '../values/collection-keys.js';
 import { decodeObject } from '../values/objects.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
@@ -57,7 +57,9 @@ export class SharedList<V> extends SharedCollection {
   }
 
   ids(context: ReadContext): string[] {
-    const order = this.stored(context, withPrefix(this.prefix + 'p')).map(({ object }) => elementIn(object));
+    const order = this.stored(context, withPrefix(this.prefix + ListPart.positions)).map(({ object }) =>
+      elementIn(object),
+    );
     for (const write of context.reader(this.share).writesTo(this.prefix)) replay(order, write);
     return order.map(textOfKey);
   }
@@ -65,7 +67,7 @@ export class SharedList<V> extends SharedCollection {
   /** Returns the values by id, in the list's order. */
   entries(context: ReadContext): Map<string, V> {
     const objects = new Map(
-      this.stored(context, withPrefix(this.prefix + 'v')).map(({ key, object }) => [key, object]),
+      this.stored(context, withPrefix(this.prefix + ListPart.values)).map(({ key, object }) => [key, object]),
     );
     const entries = new Map<string, V>();
     for (const id of this.ids(context)) {
@@ -97,7 +99,7 @@ export class SharedList<V> extends SharedCollection {
   }
 
   #valueKey(id: string): Key {
-    return checkedKey(`${this.prefix}v${keyOfText(id)}`);
+    return checkedKey(this.prefix + ListPart.values + keyOfText(id));
   }
 
   #element(id: string): Key {

@@ -1,6 +1,7 @@
 import { keyOfBytes, type KeyRange, rangeOf, withPrefix } from '../kernel/keys.js';
 import { Writer } from '../kernel/writer.js';
 import type { Write } from '../kernel/writes.js';
+import { ListPart } from '../values/collection-keys.js';
 import type { Attempt, Claim } from '../wire/attempt.js';
 
 const MAX_CLAIMS = 512;
@@ -38,5 +39,7 @@ function spanOf(write: Write, snapshot: number): Claim['span'] {
     return { from: write.key + keyOfBytes(earliest), to: withPrefix(write.key).to };
   }
   const ordersList = write.kind === 'place' || write.kind === 'unplace';
-  return ordersList ? { from: write.key + 'e', to: withPrefix(write.key + 'p').to } : write.key;
+  return ordersList
+    ? { from: write.key + ListPart.elements, to: withPrefix(write.key + ListPart.positions).to }
+    : write.key;
 }

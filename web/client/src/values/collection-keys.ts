@@ -19,6 +19,9 @@ export interface KeyCodec<K> {
 
 export const Kind = { map: 1, set: 4, counter: 7, queue: 8, list: 9 } as const;
 
+/** What follows a list's prefix in the keys of its elements' positions, of its order, and of its values. */
+export const ListPart = { elements: 'e', positions: 'p', values: 'v' } as const;
+
 export const KEY_CODECS: { [Type in keyof KeyTypes]: KeyCodec<KeyTypes[Type]> } = {
   string: { variant: 0, encode: keyOfText, decode: textOfKey },
   integer: { variant: 1, encode: encodeInteger, decode: (stored) => toSafeNumber(decodeInteger(stored)) },
@@ -56,7 +59,7 @@ export function describeKey(key: Key): string {
   const at = key.search(/[\0-\x1f]/);
   if (at < 0) return textOfKey(key);
   const [name, kind, rest] = [textOfKey(key.slice(0, at)), key.charCodeAt(at), key.slice(at + 1)];
-  if (kind === Kind.list && rest.startsWith('v')) return `${name}/${textOfKey(rest.slice(1))}`;
+  if (kind === Kind.list && rest.startsWith(ListPart.values)) return `${name}/${textOfKey(rest.slice(1))}`;
   if (kind >= Kind.counter || rest === '') return name;
   const variant = (kind - Kind.map) % 3;
   if (variant === KEY_CODECS.bigint.variant) return `${name}/${decodeInteger(rest)}`;
