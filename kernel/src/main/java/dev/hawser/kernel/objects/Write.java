@@ -76,10 +76,10 @@ public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append
         int kind = in.readByte();
         Key key = Key.read(in);
         return switch (kind) {
-            case 1 -> new Change.Put(key, in.readBytes());
-            case 2 -> new Change.Delete(key);
-            case 3 -> new Change.Patch(key, in.readBytes());
-            case 4 -> new Change.Add(key, in.readSigned());
+            case ChangeCursor.PUT -> new Change.Put(key, in.readBytes());
+            case ChangeCursor.DELETE -> new Change.Delete(key);
+            case ChangeCursor.PATCH -> new Change.Patch(key, in.readBytes());
+            case ChangeCursor.ADD -> new Change.Add(key, in.readSigned());
             case 5 -> new PatchIfPresent(key, in.readBytes());
             case 6 -> new Append(key, in.readBytes());
             case 7 -> new Place(key, Key.read(in), in.readEnum(Where.values()), Key.read(in), in.readBoolean());

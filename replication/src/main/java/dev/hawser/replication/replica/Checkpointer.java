@@ -14,6 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class Checkpointer {
     private static final int MAX_PIECE_BYTES = 4 << 20;
     private static final int MAX_PIECES_BEING_READ = 32;
+    private static final double LEAST_FRACTION = 0.7;
+
+    /** Restoring takes a follower a while after its last fetch, and only then does it ask for the entries that follow. */
+    private static final int SERVING_TIMEOUTS = 10;
+
+    /** A new checkpoint makes a follower that is fetching the last one start again, so the log may then grow this much more. */
+    private static final int SERVING_LOG_FACTOR = 4;
 
     private final Context context;
     private final HeapLog log;
@@ -25,7 +32,7 @@ final class Checkpointer {
     private long appliedBytesAtNewest;
 
     /** The part of the thresholds that applies this time. It varies, so that replicas do not all write at once. */
-    private double share;
+    private double fraction;
 
     private State state = State.IDLE;
     private boolean wanted;
@@ -54,7 +61,7 @@ final class Checkpointer {
         this.machine = machine;
         this.files = files;
         this.newest = base;
-        this.share = drawShare();
+        this.fraction = drawFraction();
         context.log.release(base.index(), base.sizeBytes());
     }
 
@@ -118,8 +125,7 @@ final class Checkpointer {
         if (fetch.index() != newest.index() || piecesBeingRead >= MAX_PIECES_BEING_READ) {
             return;
         }
-        // Restoring takes the follower a while too, and only then does it ask for the entries that follow.
-        servingUntilMicros = context.awakeMicros() + 10 * context.settings.electionTimeoutMicros();
+        servingUntilMicros = context.awakeMicros() + SERVING_TIMEOUTS * context.settings.electionTimeoutMicros();
         piecesBeingRead++;
         Consumer<Message> sender = context.sender(from);
         files.readPiece(
@@ -148,11 +154,10 @@ final class Checkpointer {
         if (log.room() <= maxEntries * 3 / 4) {
             return true;
         }
-        // A new checkpoint would make a follower that is fetching this one start again.
         if (context.awakeMicros() < servingUntilMicros && !spoiled) {
-            return logBytes() >= 4 * thresholdBytes();
+            return logBytes() >= SERVING_LOG_FACTOR * thresholdBytes();
         }
-        return wanted || entries >= share * maxEntries || logBytes() >= share * thresholdBytes();
+        return wanted || entries >= fraction * maxEntries || logBytes() >= fraction * thresholdBytes();
     }
 
     private void write() {
@@ -175,7 +180,7 @@ final class Checkpointer {
         }
         state = State.IDLE;
         wanted = false;
-        share = drawShare();
+        fraction = drawFraction();
         appliedBytesAtNewest = appliedBytes;
         adopt(checkpoint);
         log.trim(checkpoint.header(), thresholdBytes() / 2, context.settings.checkpointEntries() / 5);
@@ -189,7 +194,7 @@ final class Checkpointer {
         return Math.max(context.settings.checkpointLogBytes(), newest.sizeBytes() / 2);
     }
 
-    private double drawShare() {
-        return context.loop.random().nextDouble(0.7, 1);
+    private double drawFraction() {
+        return context.loop.random().nextDouble(LEAST_FRACTION, 1);
     }
 }

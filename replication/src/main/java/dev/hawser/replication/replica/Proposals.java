@@ -46,13 +46,16 @@ final class Proposals {
         while (!commands.isEmpty()
                 && windowBytes < (long) WINDOW_ENTRY_SIZES * entryBytes
                 && window.size() < windowEntries
-                // A checkpoint has to wait for the end of a command, so a command that has begun may use the spare
-                // room.
-                && raft.log().room() > (cutOffset > 0 ? 0 : spareRoom)) {
+                && logHasRoom()) {
             Entry entry = raft.replicate(nextPart());
             window.add(entry);
             windowBytes += entry.sizeBytes();
         }
+    }
+
+    /** A checkpoint has to wait for the end of a command, so a command that has begun may use the spare room. */
+    private boolean logHasRoom() {
+        return raft.log().room() > (cutOffset > 0 ? 0 : spareRoom);
     }
 
     private Operation.Part nextPart() {

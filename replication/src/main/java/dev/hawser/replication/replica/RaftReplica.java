@@ -122,8 +122,7 @@ final class RaftReplica implements Replica {
 
     private Participant participate(StoredCheckpoint checkpoint, List<Entry> entries) {
         if (entries.isEmpty()) {
-            // What the log holds does not lead up to the checkpoint, so the next entry must not be read as following
-            // it.
+            // The log does not lead up to the checkpoint, so the next entry must not be read as following the log.
             context.log.replaceAll(List.of());
         }
         int checkpointTerm = checkpoint.header().last().term();

@@ -36,7 +36,7 @@ final class Scene implements Mesh {
     /** Cluster time when the scene begins. */
     static final long START = Micros.ofSeconds(10_000);
 
-    final HandLoop loop = new HandLoop();
+    final ManualLoop loop = new ManualLoop();
     final ClusterClock clock = new ClusterClock(loop::nowMicros);
     final Leaders leaders = new Leaders(loop::nowMicros);
     final ScriptedCatalog catalog = new ScriptedCatalog(2);

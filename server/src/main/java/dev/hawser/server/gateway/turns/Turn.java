@@ -29,8 +29,6 @@ final class Turn {
     /** A turn that is near has been taken and its verdict has come within this long, if polling is to be of use. */
     private static final long NEAR_MICROS = 1_000;
 
-    private static final Timer NO_TIMER = () -> {};
-
     final TurnTaker taker;
     final TxId id;
     final int request;
@@ -44,8 +42,8 @@ final class Turn {
     private long askedAtMicros;
     private long readyAtMicros;
     private boolean granted;
-    private Timer frameWait = NO_TIMER;
-    private Timer lease = NO_TIMER;
+    private Timer frameWait = Timer.NONE;
+    private Timer lease = Timer.NONE;
 
     /**
      * What the gateway allows the turn.

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** A loop whose time moves only when the test says so. */
-final class HandLoop implements Loop {
+final class ManualLoop implements Loop {
     private record Task(long atMicros, long order, Runnable work) {}
 
     private final TreeSet<Task> tasks =
