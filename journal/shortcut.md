@@ -28,15 +28,16 @@ Other choices, by reasoning and not by measurement:
 
 ## Figures
 
-One machine, over loopback, where a hop costs little. It was very busy, and each figure is one run of 10-20 s, so differences of a few percent mean nothing.
+One machine, over loopback, where a hop costs little. It was very busy, and each figure is one run of 10-20 s, so only large differences mean anything.
 
 | | `--no-shortcuts` | With shortcuts |
 |---|---|---|
 | `peak --scale 0.1`: header confirmed, p50 | 16.5 ms | 11.1 ms |
 | The same run's `status`, p50, as a measure of the noise | 12.9 ms | 10.5 ms |
 | `storm`, commits a second, in two pairs of runs | 369, 520 | 347, 506 |
+| `storm`, one later pair, with loops that poll for a near turn | 648 | 835 |
 
-`storm` gains nothing here, and may lose a little: its 400 writers always queue, and each tells its shortcut of its view ten times a second. Without
+`storm` gained nothing until the waking of threads was out of the handoff. It also pays the most: its 400 writers always queue, and each tells its shortcut of its view ten times a second. Without
 that, each grant would bring the whole round's entries a second time. With it, in the simulation, 60 such writers were sent each entry 1.23 times.
 
 ## Can the simulation see it?
