@@ -23,6 +23,16 @@ public final class ByteWriter {
         array = new byte[capacity];
     }
 
+    private ByteWriter(byte[] written) {
+        array = written;
+        size = written.length;
+    }
+
+    /** Starts with these bytes, which it never changes, and copies only if more is written. */
+    public static ByteWriter after(byte[] written) {
+        return new ByteWriter(written);
+    }
+
     public ByteWriter writeByte(int value) {
         reserve(1);
         array[size++] = (byte) value;

@@ -50,8 +50,16 @@ public final class Courier {
     }
 
     public void send(Mailbox to, Message message) {
-        ByteWriter parcel = parcels.computeIfAbsent(to, this::startParcel);
-        message.write(parcel);
+        ByteWriter parcel = parcels.get(to);
+        if (parcel == null) {
+            parcel = message instanceof Circular circular ? ByteWriter.after(circular.parcel) : parcelOf(message);
+            parcels.put(to, parcel);
+            if (to.kind() == Mailbox.Kind.LANE) {
+                answeredServers.add(to.server());
+            }
+        } else {
+            message.write(parcel);
+        }
         if (parcel.size() >= FULL_PARCEL_BYTES) {
             parcels.remove(to);
             mesh.send(to, parcel.toArray());
@@ -59,6 +67,11 @@ public final class Courier {
             flushPosted = true;
             loop.execute(this::flush);
         }
+    }
+
+    /** Encodes a message once, for sending to many. Those who get nothing else in the turn share one array. */
+    public Message circular(Message message) {
+        return new Circular(parcelOf(message).toArray());
     }
 
     /** Has this turn's parcels for the server leave before the others, which can take a millisecond to send. */
@@ -81,11 +94,10 @@ public final class Courier {
         mesh.close(kind, number);
     }
 
-    private ByteWriter startParcel(Mailbox to) {
-        if (to.kind() == Mailbox.Kind.LANE) {
-            answeredServers.add(to.server());
-        }
-        return new ByteWriter(512).writeLong(clock.now());
+    private ByteWriter parcelOf(Message first) {
+        ByteWriter parcel = new ByteWriter(512).writeLong(clock.now());
+        first.write(parcel);
+        return parcel;
     }
 
     private void flush() {
@@ -106,6 +118,19 @@ public final class Courier {
         return to.kind() == Mailbox.Kind.GROUP || answeredServers.contains(to.server())
                 ? Urgency.AWAITED
                 : Urgency.NEWS;
+    }
+
+    private static final class Circular implements Message {
+        final byte[] parcel;
+
+        Circular(byte[] parcel) {
+            this.parcel = parcel;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeRaw(parcel, Long.BYTES, parcel.length - Long.BYTES);
+        }
     }
 
     /** Takes the messages of a mailbox. */

@@ -1,13 +1,13 @@
 package dev.hawser.server.store;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToHub;
 
 /** What all parts of one group's replica are handed. */
 public record GroupContext(
@@ -26,7 +26,7 @@ public record GroupContext(
         leaders.send(courier, otherGroup, message);
     }
 
-    public void sendToHub(int server, ToHub message) {
+    public void sendToHub(int server, Message message) {
         courier.send(new Mailbox(server, Mailbox.Kind.HUB, 0), message);
     }
 }

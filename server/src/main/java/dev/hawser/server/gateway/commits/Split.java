@@ -10,7 +10,6 @@ import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +58,10 @@ final class Split {
         partsByGroup.forEach((group, parts) -> attempts.put(
                 group, new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts)));
         boolean spared = !readOnly && groups.size() > 1 && (long) bytes * groups.size() <= MAX_SPARE_BYTES;
+        List<Slice> encoded =
+                spared ? attempts.values().stream().map(Split::encode).toList() : List.of();
         attempts.forEach((group, own) -> {
-            List<Slice> spares = spared ? sparesBeside(own, attempts.values()) : List.of();
+            List<Slice> spares = spared ? sparesBeside(groups.indexOf(group), encoded) : List.of();
             Message message = readOnly
                     ? new ToGroup.Check(lane, own)
                     : new ToGroup.Validate(lane, groups, own, group == lastVoter, spares);
@@ -99,15 +100,16 @@ final class Split {
         return 0;
     }
 
-    private static List<Slice> sparesBeside(Attempt own, Collection<Attempt> attempts) {
-        List<Slice> spares = new ArrayList<>(attempts.size());
-        for (Attempt attempt : attempts) {
-            var out = new ByteWriter(attempt.equals(own) ? 0 : SPARE_GUESS_BYTES);
-            if (!attempt.equals(own)) {
-                attempt.write(out);
-            }
-            spares.add(out.toSlice());
-        }
+    private static Slice encode(Attempt attempt) {
+        var out = new ByteWriter(SPARE_GUESS_BYTES);
+        attempt.write(out);
+        return out.toSlice();
+    }
+
+    /** Returns the encoded attempts, with a blank in the place of the receiver's own. */
+    private static List<Slice> sparesBeside(int own, List<Slice> attempts) {
+        List<Slice> spares = new ArrayList<>(attempts);
+        spares.set(own, Slice.of(new byte[0]));
         return spares;
     }
 

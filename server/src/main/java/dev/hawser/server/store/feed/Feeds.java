@@ -2,6 +2,7 @@ package dev.hawser.server.store.feed;
 
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
@@ -9,6 +10,7 @@ import dev.hawser.server.store.state.FeedStep;
 import dev.hawser.server.store.state.GroupState;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the feed to the hubs that follow this group. A hub costs two numbers here, however far behind it is. */
 public final class Feeds {
@@ -21,6 +23,9 @@ public final class Feeds {
     private final GroupState state;
     private final FeedTail tail;
     private final Map<Integer, Follower> followers = new LinkedHashMap<>();
+
+    /** As a rule all hubs are due the same step, so it is encoded once. */
+    private @Nullable EncodedStep lastSent;
 
     public Feeds(GroupContext context, GroupState state, FeedTail tail) {
         this.context = context;
@@ -56,20 +61,24 @@ public final class Feeds {
                 follower.sent = state.index();
                 follower.acknowledged = state.index();
             } else if (tail.bytesAfter(follower.acknowledged) - tail.bytesAfter(follower.sent) < WINDOW_BYTES) {
-                context.sendToHub(
-                        follower.server,
-                        new ToHub.Feed(
-                                context.group(),
-                                step.previousIndex(),
-                                step.index(),
-                                step.closed(),
-                                Slice.of(step.entries())));
+                context.sendToHub(follower.server, messageOf(step));
                 follower.sent = step.index();
             } else {
                 return;
             }
         }
     }
+
+    private Message messageOf(FeedStep step) {
+        if (lastSent == null || lastSent.index() != step.index()) {
+            var feed = new ToHub.Feed(
+                    context.group(), step.previousIndex(), step.index(), step.closed(), Slice.of(step.entries()));
+            lastSent = new EncodedStep(step.index(), context.courier().circular(feed));
+        }
+        return lastSent.message();
+    }
+
+    private record EncodedStep(long index, Message message) {}
 
     private static final class Follower {
         final int server;
