@@ -29,6 +29,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Speed on one machine** | |
 | [baseline](baseline.md) | How fast was the first whole version? |
 | [groups](groups.md) | One group, or several? |
+| [placement](placement.md) | Should neighbouring shares be in one group? |
+| [leaders-writes](leaders-writes.md) | What kept a leader's thread busy, and where did the packets go? |
 | [collector](collector.md) | Which collector, and why does a cold start fall behind? |
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |

@@ -19,23 +19,24 @@ never move, so each must be placed when it is created, without knowing how many 
 - **A slack of 1.2 times the root of the mean**, and at most a quarter of it. That is about what the fullest of six groups would exceed
   the mean by if names were hashed. A call that creates many shares may also fill each group to its part of the new total. This is `Dealer`.
 
-Up to 32 shares, or four for each group, are dealt out in turn as before. Among so few, one share can be much of the load. It also means that the
+The first 32 shares, or four for each group, are dealt out in turn as before. Among so few, one share can be much of the load. It also means that the
 simulation (about one share for each group), the torture (12) and the audit (6) have exactly the placement that they had.
 
-Runs of names with one group, for 400 shares in 6 groups. Six is ideal, and dealing in turn gives 400.
+Runs of names with one group, for 400 shares in 6 groups. Dealing in turn gives 400.
 
 | Created | One at a time | 8 at a time | 100 at a time | All at once |
 |---|---|---|---|---|
-| in order | 62 | 62 | 19 | 6 |
-| backwards | 62 | 131 | 26 | 6 |
-| shuffled | 61 | 64 | 22 | 6 |
+| in order | 62 | 62 | 50 | 37 |
+| backwards | 62 | 131 | 59 | 38 |
+| shuffled | 61 | 64 | 49 | 30 |
 
-The fullest group had 73 to 76 shares against a mean of 67, and 67 when all came at once. So **batching matters**, and no rule can mend that: groups that are even
+The fullest group had 73 to 76 shares against a mean of 67, and 67 when all came at once and in order. So **batching matters**, and no rule can mend that: groups that are even
 at every size must be cut into more runs than groups that need be even only at the end. The benchmarks used to create eight shares at a time. They now create all in one
-call, as the guide to operations advises, and the figures below and those of later runs are for that case. Then 9% of the pairs above are in two groups (computed).
+call, as the guide to operations advises, and the figures below and those of later runs are for that case. Then 17% of the pairs above are in two groups (computed).
 
 ## Measured
 
+These runs are of a first version, **pure ranges**, which dealt nothing in turn when one call created more than 32 shares.
 Three servers with six groups, and the clients, on 16 cores; one short run each. **The machine was badly overloaded** by other work (load
 average 70 to 140 on 32 cores), so small differences mean nothing.
 
@@ -46,8 +47,16 @@ average 70 to 140 on 32 cores), so small differences mean nothing.
 | `moves` | spread | 43,430 | 10.3 ms | 22.1 / 54 ms | 5.8 |
 | | neighbours | 46,210 | 11.3 ms | 21.4 / 52 ms | 7.1 |
 
-`moves` should be the bad case: its popular shares have the lowest numbers, so one group gets about two thirds of the picks. We expected a loss and saw
-none in its rate, which fits [groups](groups.md): at this rate one group can carry it all. With more clients that group's thread would be the limit, and
-`--placement spread` is there for such applications. At a tenth of its size `peak` has only 40 shares, so it shows the least of the gain.
+`moves` should be the bad case: its popular shares have the lowest numbers, so one group gets 65% of the picks. We saw no loss, and chose pure ranges.
 
-**Neighbours is the default.** It was faster on one workload and no slower on the other, and an application can get round its bad case with one option.
+**That was wrong, and the overloaded machine had hidden it.** On quiet 32-core machines `moves` made 51,000 commits a second with pure ranges and 70,000 when spread. Those
+were two different machines, but one thread with two thirds of the work explains it. So the first 32 shares are now dealt out in turn however they are batched, which also makes
+placement depend less on batching. Computed for 400 shares in 6 groups:
+
+| | Spread | Pure ranges | Ranges after the first 32 |
+|---|---|---|---|
+| `moves`: picks that fall in the busiest group | 24% | 65% | 29% |
+| `peak`: pairs among 16 adjacent shares that are in two groups | 88% | 9% | 17% |
+
+**The last is the default.** It helps only where the oldest shares are the busiest. Busy neighbours that were created later still load one group, and
+`--placement spread` is there for such applications.

@@ -13,13 +13,16 @@ import java.util.List;
  *
  * <p>Shares never move, and nobody says how many more will come. So a share joins the group of a neighbour by name only
  * while that keeps the groups about as even as hashing would, and otherwise starts a run in the emptiest group. Runs
- * grow with the cluster, and many shares created at once are cut into at most one run for each group.
+ * grow with the cluster, and many shares created at once are cut into about one run for each group.
  */
 final class Dealer {
-    /** Up to so many shares are dealt out in turn whatever the placement: with so few, each may be a large part of the load. */
-    private static final int FEW_SHARES = 32;
+    /**
+     * So many shares are dealt out in turn whatever the placement. While they are all there is, each may be a large part of
+     * the load, and later the oldest are often still the busiest.
+     */
+    private static final int FIRST_SHARES = 32;
 
-    private static final int FEW_SHARES_PER_GROUP = 4;
+    private static final int FIRST_PER_GROUP = 4;
 
     /** A group may exceed the mean by this many times its square root, which is what the fullest would by chance. */
     private static final double SLACK_ROOTS = 1.2;
@@ -28,6 +31,7 @@ final class Dealer {
 
     private final List<ShareEntry> existing;
     private final TreeEditor<ShareEntry> byNaturalKey;
+    private final List<ShareEntry> dealt = new ArrayList<>();
     private final int groupCount;
     private final int[] counts;
 
@@ -42,18 +46,26 @@ final class Dealer {
     /** Returns entries for the new names, by id. */
     List<ShareEntry> deal(List<String> names, SharePlacement placement) {
         int total = existing.size() + names.size();
-        boolean inRuns = placement == SharePlacement.NEIGHBOURS
-                && total > Math.max(FEW_SHARES, FEW_SHARES_PER_GROUP * groupCount);
-        List<ShareEntry> dealt = new ArrayList<>();
-        for (String name : inRuns ? NaturalOrder.sorted(names) : names) {
-            int id = existing.size() + dealt.size() + 1;
-            Key key = NaturalOrder.keyOf(name);
-            var share = new ShareEntry(id, name, inRuns ? groupBeside(key, limit(id, total)) : emptiest());
-            counts[share.group()]++;
-            byNaturalKey.put(key, share);
-            dealt.add(share);
+        int first = placement == SharePlacement.SPREAD ? total : Math.max(FIRST_SHARES, FIRST_PER_GROUP * groupCount);
+        int inTurn = Math.min(names.size(), Math.max(0, first - existing.size()));
+        for (String name : names.subList(0, inTurn)) {
+            add(name, emptiest());
+        }
+        for (String name : NaturalOrder.sorted(names.subList(inTurn, names.size()))) {
+            add(name, groupBeside(NaturalOrder.keyOf(name), limit(nextId(), total)));
         }
         return dealt;
+    }
+
+    private int nextId() {
+        return existing.size() + dealt.size() + 1;
+    }
+
+    private void add(String name, int group) {
+        var share = new ShareEntry(nextId(), name, group);
+        counts[group]++;
+        byNaturalKey.put(NaturalOrder.keyOf(name), share);
+        dealt.add(share);
     }
 
     /** Returns how many shares a group may have when there are so many, on the way to the total. */

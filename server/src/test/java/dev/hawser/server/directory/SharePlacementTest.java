@@ -34,10 +34,14 @@ class SharePlacementTest {
     }
 
     @Test
-    void sharesCreatedAtOnceInAnyOrderMakeOneRangeForEachGroup() {
-        Shares shares = create(Shares.NONE, shuffled(YARD), 400, GROUPS, NEIGHBOURS);
+    void afterTheFirstFewSharesCreatedAtOnceInAnyOrderMakeOneRangeForEachGroup() {
+        List<String> names = new ArrayList<>(YARD.subList(0, 32));
+        names.addAll(shuffled(YARD.subList(32, 400)));
 
-        assertThat(runsIn(shares)).isEqualTo(GROUPS);
+        Shares shares = create(Shares.NONE, names, 400, GROUPS, NEIGHBOURS);
+
+        // The first range goes on from the last share that was dealt in turn.
+        assertThat(runsIn(shares)).isEqualTo(32 + GROUPS - 1);
         assertThat(fullest(shares, GROUPS)).isEqualTo(67);
     }
 
