@@ -38,7 +38,26 @@ loss was reasoned about and not measured.
 
 **One encoding.** In a profile of a store, 12% of all bytes allocated were copies of the feed, two for each gateway. All hubs now get one array. A lane encodes each spare part once.
 
-MEASURED
+## Measured
+
+The first three changes together, on loopback with 16 cores: one run each, **while other work overloaded the machine** (load average 115 to 160). The first six rows are `peak --scale 0.04` on 6 stores and
+10 gateways, and the last two `moves --writers 1` on 6 servers.
+
+| | Before | After |
+|---|---|---|
+| A leader's thread, busy | 31-37% | 24-30% |
+| A store's porters, busy | | 12.5% |
+| A store's packets a second, out: data, and bare acknowledgements | 8,598 and 3,118 | 8,252 and 3,002 |
+| A gateway's, in: data | 3,884 | 3,634 |
+| A gateway's, out: bare acknowledgements | 2,038 | 1,808 |
+| `status` confirmed, p50 / p99 | 8.9 / 72 ms | 9.2 / 45 ms |
+| A lone commit, durable p50 | 1.94 ms | 2.00 ms |
+| A lone commit, confirmed p50 | 2.67 ms | 2.82 ms |
+
+The leader's thread has a fifth less to do, and the store as a whole a little more (0.81 cores, then 0.88). **The packets hardly fell here.** At this size a batch holds about one commit, so few
+gateways had votes to merge with their feed. Acknowledgements fell far less than in the probe; we did not find out why. A run at `--scale 0.1` without the changes collapsed when the load average reached 190,
+so it compares with nothing. The lone commit may be 0.05-0.15 ms slower where porters are used, which is within what this machine varied by.
+
 ## What we left
 
 A profile of a store's threads after the first three changes (`peak --scale 0.1`, 6 stores and 10 gateways on loopback) had 34-41% in applying batches, mostly searching the trees, and
