@@ -178,6 +178,10 @@ final class Admission {
         if (stale != null) {
             // The one no that needs no record: with no vote so far and a read overwritten, no copy can ever pass.
             answer(request, new Vote.No(stale.denial()));
+            if (request.hasPartners()) {
+                // A partner that misses this no would otherwise hold its views until the attempt was given up as lost.
+                batcher.logWithin(WAIT_FOR_HOLDER_MICROS, new Command.Deny(request.id, stale.denial()), unused -> {});
+            }
             return true;
         }
         Obstacle olderTurn = turns.holdOff(request.attempt, request.leavesMarks());

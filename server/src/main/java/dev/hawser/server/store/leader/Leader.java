@@ -109,7 +109,7 @@ public final class Leader {
             exchange.onDetour(detour);
             admission.onBallot(detour.ballot().attempt());
         } else if (message instanceof ToGroup.Ballot ballot) {
-            exchange.onBallot(ballot);
+            exchange.onBallot(server, ballot);
             admission.onBallot(ballot.attempt());
         } else if (message instanceof ToGroup.Rouse rouse) {
             // Posted, so that the batch with the attempt has been stamped by then.

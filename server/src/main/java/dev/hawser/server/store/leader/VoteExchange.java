@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
@@ -72,12 +73,13 @@ final class VoteExchange {
         return tallies.get(attempt);
     }
 
-    void onBallot(ToGroup.Ballot ballot) {
+    void onBallot(int server, ToGroup.Ballot ballot) {
         Tally tally = tallies.get(ballot.attempt());
         if (tally != null && !ballot.asking() && !tally.yeses().contains(ballot.group())) {
             delays.onVote(ballot.group(), context.nowMicros() - tally.startedAtMicros);
         }
-        take(ballot, answer -> context.sendToGroup(ballot.group(), answer));
+        // A new leader's questions can overtake the news that it leads.
+        take(ballot, answer -> context.courier().send(new Mailbox(server, Mailbox.Kind.GROUP, ballot.group()), answer));
     }
 
     void onDetour(ToGroup.Detour detour) {
