@@ -20,6 +20,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
+| [returning-servers](returning-servers.md) | Why did a server's return cost more than its loss? |
 | [twins](twins.md) | How is a second server with one id told from a restart? |
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
