@@ -58,22 +58,24 @@ without being logged could not be asked for again, so a partner that missed it w
 
 ## Results
 
-One run each, at 24,000 commits a second, over the 100 s with the faults.
+One run each, at 24,000 commits a second, over the 100 s with the faults. The last two differ by little but these changes. The first had a costlier client, other
+placement, and servers with no higher priority than the load, so it had less to spare: only that one collapsed for good.
 
-| | Before | After |
-|---|---|---|
-| Refused or unfinished | 445,000 | 4,800 |
-| Views behind after the loss of power | 1.0 s | 0.7 s |
-| After the restarted server took the lead | 2.5 s, and never under 0.7 s again until the next fault | 0.26 s |
-| After the freeze | 2.3 s | 0.6 s |
-| After the partition healed | 2.6 s | 0.13 s |
+| | First | Without | With |
+|---|---|---|---|
+| Refused or unfinished | 445,000 | 17,700 | 4,800 |
+| Views behind, at most: after the loss of power | 1.0 s | 0.6 s | 0.7 s |
+| when the restarted server took the lead | 2.5 s, and never under 0.7 s until the next fault | 1.7 s, with an election | 0.26 s |
+| after the freeze | 2.3 s | 0.8 s | 0.6 s |
+| after the cut | 2.8 s | 0.5 s | 0.66 s, in three seconds running; we did not find why |
+| after it healed | 2.6 s | 1.3 s | 0.13 s |
 
-The second run also had a cheaper client, other placement, and servers with a higher priority than the load, so it may overstate these changes. At 17,000 a second, with
-the same code otherwise but a much busier machine in the first run, 35,000 became 900, and the views' 1.5 s at the handover and 0.9 s at the healing became 0.12 and 0.11.
+So a return costs a fraction of what it did, and a failover the same, which is mostly the election's timeout. Most of the last run's refusals came while the restarting server took the
+load's cores, with views under 0.3 s behind.
 
 ## Wrong guesses
 
-- **Cold code.** We expected to need a warm-up of the leader's paths. With the above, the first seconds of a restarted leader held views for 73 to 124 ms.
+- **Cold code.** We expected to need a warm-up of the leader's paths. With the above, the first seconds of a restarted leader held views for 0.12 to 0.26 s.
 - **Herds of consoles taking fresh copies.** A process that was cut off resumes from its view, and the collapse came without any of them being cut off.
 - **One group at a time.** Nearly every view waits for every group, so handovers at once cost one stall, and in turn several.
 
