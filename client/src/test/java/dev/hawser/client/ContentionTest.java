@@ -26,6 +26,19 @@ class ContentionTest extends ClientStory {
     private static final Claim WRITES_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.WRITE);
 
     @Test
+    void aLoserLeavesTheQueueBeforeATurnWouldBeWastedOnIt() {
+        var call = rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        loop.passMillis(9_750);
+        assertThat(call).isNotDone();
+
+        loop.passMillis(100);
+
+        gateway.take(ToGateway.EndTurn.class);
+        assertThat(done(call)).isInstanceOf(Outcome.Aborted.class);
+    }
+
+    @Test
     void aLoserQueuesWithItsRankAndRerunsOnTheViewThatItsTurnBrings() {
         var call = rewriteSlot("!");
         deny(submitted(), Denial.Reason.CONFLICT, 7);

@@ -110,8 +110,20 @@ final class Sender {
         if (call.stage == Stage.UNSENT && door.backlog.isFull() && nowMicros - call.stageSinceMicros > STALE_MICROS) {
             return true;
         }
+        return nowMicros >= call.deadlineMicros - marginMicros(call);
+    }
+
+    /**
+     * Tells whether a call had better leave its queue for a key. Turns go to the oldest, so a queue as long as the deadline
+     * would otherwise give every turn to a call that is too late to use it.
+     */
+    boolean isTooLateToWait(Call call, long nowMicros) {
+        return nowMicros >= call.deadlineMicros - 2 * marginMicros(call);
+    }
+
+    private long marginMicros(Call call) {
         long answerMicros = Math.max(LEAST_ANSWER_MICROS, 3 * window.recentMicros());
-        return nowMicros >= call.deadlineMicros - Math.min(answerMicros, (call.deadlineMicros - call.startMicros) / 10);
+        return Math.min(answerMicros, (call.deadlineMicros - call.startMicros) / 10);
     }
 
     void transmit(Call call, long nowMicros) {

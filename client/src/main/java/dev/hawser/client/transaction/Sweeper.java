@@ -69,7 +69,12 @@ final class Sweeper {
                     stages.sender.resendIfDue(call, now);
                 }
             }
-            case UNSENT, IN_LINE, AWAITING_TURN, HELD_BACK -> stages.endIfRefused(call);
+            case UNSENT, HELD_BACK -> stages.endIfRefused(call);
+            case IN_LINE, AWAITING_TURN -> {
+                if (!stages.endIfRefused(call) && stages.sender.isTooLateToWait(call, now)) {
+                    stages.giveUp(call);
+                }
+            }
             case IN_DOUBT -> {
                 if (!ViewWaits.isInDoubt(views.latest(), call.contested)) {
                     stages.runAgain(call);
