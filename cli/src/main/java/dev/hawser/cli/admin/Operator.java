@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A connection over which an operator's commands go. */
 final class Operator implements AutoCloseable {
@@ -20,6 +21,26 @@ final class Operator implements AutoCloseable {
 
     Operator(ConnectOptions cluster) {
         hawser = connect(cluster);
+    }
+
+    /** Waits for servers that are still starting. */
+    Operator(ConnectOptions cluster, Duration patience, Consumer<String> progress) {
+        hawser = persist(() -> connect(cluster), System.nanoTime() + patience.toNanos(), progress);
+    }
+
+    /** Tries again until the deadline while the cluster cannot be asked, as whoever waits expects it to be unwell. */
+    private static <T> T persist(Supplier<T> question, long deadlineNanos, Consumer<String> progress) {
+        while (true) {
+            try {
+                return question.get();
+            } catch (UnavailableException unanswered) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw unanswered;
+                }
+                progress.accept(unanswered.getMessage());
+                LockSupport.parkNanos(POLL.toNanos());
+            }
+        }
     }
 
     /** A gateway that is in touch with the cluster knows best. Only if there is none will any other do. */
@@ -50,14 +71,13 @@ final class Operator implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         String told = "";
         while (true) {
-            ClusterStatus status = status();
+            ClusterStatus status = persist(this::status, deadlineNanos, progress);
             if (wanted.test(status)) {
                 return status;
             }
             String doing = StatusText.progress(status);
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IllegalStateException("Gave up waiting after " + patience.toSeconds()
-                        + " s, though the cluster carries on: " + doing);
+                throw new IllegalStateException("Gave up waiting, though the cluster carries on: " + doing);
             }
             if (!doing.equals(told)) {
                 progress.accept(doing);

@@ -5,6 +5,8 @@ import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,13 +39,15 @@ public final class StatusCommand extends PrintingCommand {
 
     @Override
     public Integer call() {
-        try (var operator = new Operator(cluster)) {
+        Instant deadline = Instant.now().plusSeconds(waitSeconds);
+        Consumer<String> progress = doing -> err().println("Waiting: " + doing);
+        try (var operator = new Operator(cluster, Duration.ofSeconds(waitSeconds), progress)) {
             if (waitSeconds > 0) {
                 operator.await(
                         status -> status.settled()
                                 && status.servers().stream().allMatch(ClusterStatus.ServerStatus::ready),
-                        Duration.ofSeconds(waitSeconds),
-                        doing -> err().println("Waiting: " + doing));
+                        Duration.between(Instant.now(), deadline),
+                        progress);
             }
             String raw = operator.statusJson();
             ClusterStatus status = Json.read(raw, ClusterStatus.class);
