@@ -109,10 +109,21 @@ final class GroupView {
             return Optional.of("group %d has not started yet. Its first start needs all of servers %s"
                     .formatted(entry.number(), entry.wanted()));
         }
+        if (canElect()) {
+            return Optional.of("group %d is electing a leader. If this lasts, check the network between servers %s"
+                    .formatted(entry.number(), running()));
+        }
         String effect = entry.number() == Directory.GROUP
                 ? "group 0 (the directory) has no majority, so shares cannot be created or listed, nor ids resolved"
                 : "group %d has no majority, so its shares are unavailable".formatted(entry.number());
         return Optional.of(effect + ". " + remedy());
+    }
+
+    private boolean canElect() {
+        long voting = running().stream()
+                .filter(server -> roleOf(server) == Role.FOLLOWER)
+                .count();
+        return voting > entry.wanted().size() / 2;
     }
 
     private String remedy() {
@@ -120,14 +131,9 @@ final class GroupView {
         List<Integer> missing = entry.holders().stream()
                 .filter(server -> !running.contains(server))
                 .toList();
-        long voting = running.stream()
-                .filter(server -> roleOf(server) == Role.FOLLOWER)
-                .count();
+
         String force = "'hawser force-rejoin --group %d'".formatted(entry.number());
-        if (voting > entry.wanted().size() / 2) {
-            return "Enough replicas can vote, so an election should end this; if not, check the network between servers "
-                    + running;
-        } else if (missing.isEmpty()) {
+        if (missing.isEmpty()) {
             return "All its replicas are up, and recover by themselves once they hear each other. If that does not happen"
                     + " because all have lost their data, " + force + " starts the group without it";
         } else if (isMajorityRunning()) {
