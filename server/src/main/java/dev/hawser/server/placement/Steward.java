@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 final class Steward {
     private static final long PERIOD_MICROS = Micros.ofMillis(100);
     private static final long HAND_OVER_PAUSE_MICROS = Micros.ofSeconds(3);
+    private static final long FIRST_HAND_OVER_PAUSE_MICROS = Micros.ofSeconds(1);
     private static final long URGENT_HAND_OVER_PAUSE_MICROS = Micros.ofMillis(500);
 
     private final Control control;
@@ -81,6 +82,11 @@ final class Steward {
         onStatus.accept(status);
         Directory directory = control.copy().latest();
         if (status.role() != Role.LEADER || directory == null) {
+            if (!stopping) {
+                // A server that is stopping hands over before its heartbeat says so, and must not be handed the lead
+                // straight back.
+                nextHandOverMicros = Math.max(nextHandOverMicros, loop.nowMicros() + FIRST_HAND_OVER_PAUSE_MICROS);
+            }
             return;
         }
         GroupEntry entry = directory.layout().group(group);
