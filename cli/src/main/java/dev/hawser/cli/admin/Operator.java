@@ -53,11 +53,7 @@ final class Operator implements AutoCloseable {
     }
 
     ClusterStatus status() {
-        return Json.read(statusJson(), ClusterStatus.class);
-    }
-
-    String statusJson() {
-        return hawser.admin("status", "{}");
+        return Json.read(hawser.admin("status", "{}"), ClusterStatus.class);
     }
 
     /** Gives an order, and returns the cluster's answer. */

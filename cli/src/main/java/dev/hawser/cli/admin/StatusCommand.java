@@ -42,18 +42,17 @@ public final class StatusCommand extends PrintingCommand {
         Instant deadline = Instant.now().plusSeconds(waitSeconds);
         Consumer<String> progress = doing -> err().println("Waiting: " + doing);
         try (var operator = new Operator(cluster, Duration.ofSeconds(waitSeconds), progress)) {
-            if (waitSeconds > 0) {
-                operator.await(
-                        status -> status.settled()
-                                && status.servers().stream().allMatch(ClusterStatus.ServerStatus::ready),
-                        Duration.between(Instant.now(), deadline),
-                        progress);
-            }
-            String raw = operator.statusJson();
-            ClusterStatus status = Json.read(raw, ClusterStatus.class);
-            out().print(json ? raw + "\n" : StatusText.of(status));
+            // Asking once more after the wait could meet a passing election, and fail a script that had waited well.
+            ClusterStatus status = waitSeconds > 0
+                    ? operator.await(StatusCommand::isWhole, Duration.between(Instant.now(), deadline), progress)
+                    : operator.status();
+            out().print(json ? Json.write(status) + "\n" : StatusText.of(status));
             out().flush();
             return status.problems().isEmpty() ? 0 : NEEDS_ATTENTION;
         }
+    }
+
+    private static boolean isWhole(ClusterStatus status) {
+        return status.settled() && status.servers().stream().allMatch(ClusterStatus.ServerStatus::ready);
     }
 }
