@@ -1,0 +1,41 @@
+# "When replicas are gone for good". Each time, one server is gone and another has restarted.
+lose_majority() {
+  power_off "$1"
+  stop "$2"
+  start "$2"
+  sees "no majority.*start servers \[$3\]" hawser status
+}
+
+make_cluster
+start_load 130
+
+step "Get the server back"
+lose_majority 3 2 3
+power_on 3
+whole
+
+step "Start a stand-in"
+lose_majority 3 1 3
+set_up 4 c
+configure 4 id 3
+enable 4
+whole
+says '^3 +port-4:7400' cat status.log
+
+step "The old machine starts after all"
+power_on 3
+logs 3 "Another server with the id 3"
+power_off 3
+whole
+
+step "Force it"
+lose_majority 4 2 3
+says "accept-data-loss" hawser force-rejoin
+hawser force-rejoin --accept-data-loss
+set_up 5 c
+enable 5
+ready 5
+hawser remove 3
+whole
+
+end_load
