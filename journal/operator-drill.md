@@ -45,4 +45,32 @@ server takes back its leaderships 5 s after it is ready, while its code is still
 - *Our own mistake.* In a first drill, a second benchmark started on the same shares before the first had ended, and reported that the data had grown by more than its commits
   had added. The drill was repeated under a single run, which is the one above. [benchmarks.md](../docs/benchmarks.md) now warns of this.
 
-Not carried out: starting through systemd, renewing certificates or token keys, changing a zone or roles, a stand-in for a lost majority, and anything across real machines.
+## The second drill, as a script
+
+[drill/](../drill/README.md) repeats this and the rest of the guide. Each server is installed from the archive and runs under the shipped unit, in namespaces with a systemd (252) of its own; `systemd-analyze verify` has no complaint.
+The load was `peak --scale 0.02`, with TLS. The machine was very busy, at load averages of 55 to 290 on 32 cores. *Own* means 16 cores that ran nothing else; *shared* means the 16 that carried all that load.
+
+| Part | Cores | Violations | Transactions that failed | |
+|---|---|---|---|---|
+| `restart`, before the fixes below | shared | 0 | 424 | Stalls of up to 2.2 s, each as a server took its leads back |
+| `restart`, after | own | 0 | **0** | 12 s a server; longest stall 1.0 s. The cores differ too, so this does not show what the fixes did |
+| `backup` at `--scale 0.1` | own | 0 | **0** | 457,054 objects (77 MB) in 9 s, at 6,559 commits a second. Commit 9,754 of a counter was confirmed before it, and both its shares were restored at 9,882 |
+| `machines` | shared | 0 | 3,817 | Most came while leads went to the added server. The part includes a kill |
+| `majority` | own | 0 | 44,068 | Three outages of all groups. 3,820 unknown outcomes |
+| `disks` | shared | 0 | 41,425 | |
+| `mistakes` | shared | 0 | 13,759 | The cluster itself was left alone, so this is what the starved cores cost |
+| `keys` | shared | 0 | 87,257 | The load ended before the last of its 12 restarts, which the drill counts as a failure |
+
+So no confirmed commit was lost anywhere, but "fails no transaction" is shown only for a rolling restart and a backup with cores to spare.
+
+What was wrong this time:
+
+- *`status --wait` did not wait* for servers that were still starting, or through one unanswered question. And having waited, it asked once more, met a passing election and exited with 3.
+- *`status` called each hand-over "no majority"*, which would send an operator to `force-rejoin`. It now says that the group is electing.
+- *A stopping server was handed the lead straight back*, as its heartbeat had not yet said that it was stopping. That cost half a second. A new leader now waits a second before it hands on.
+- *Changing the authority would have locked all applications out.* The guide restarted only the servers with both authorities. It also had no way to make a second certificate, and nothing warned of an expiry.
+- *Two servers with one id* went unnoticed ([twins](twins.md)). The old machine that returns after its stand-in now exits.
+- *The installation* relied on a default of `useradd`, and did not say how the server gets to read its key.
+- *Our own mistakes.* The benchmark cannot be told to stop, so its length is guessed, and several runs ended before their procedures. Two steps waited for words that `status` does not use.
+
+Not carried out: anything across real machines, a real loss of power (the page cache survives here), an upgrade between two releases, and keys from a `jwks-url`.
