@@ -57,6 +57,7 @@ The load was `peak --scale 0.02`, with TLS. The machine was very busy, at load a
 | `backup` at `--scale 0.1` | own | 0 | **0** | 457,054 objects (77 MB) in 9 s, at 6,559 commits a second. Commit 9,754 of a counter was confirmed before it, and both its shares were restored at 9,882 |
 | `machines` | shared | 0 | 3,817 | Most came while leads went to the added server. The part includes a kill |
 | `majority` | own | 0 | 44,068 | Three outages of all groups. 3,820 unknown outcomes |
+| `crashes` | shared | 0 | 156,496 | Next to nothing committed for 110 s, from the loss of all power through the loss of the majority that followed it |
 | `disks` | shared | 0 | 41,425 | |
 | `mistakes` | shared | 0 | 13,759 | The cluster itself was left alone, so this is what the starved cores cost |
 | `keys` | shared | 0 | 87,257 | The load ended before the last of its 12 restarts, which the drill counts as a failure |
