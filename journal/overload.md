@@ -29,9 +29,8 @@ Lowering the lane's 400 ms was not built: it sees neither the hub nor the frames
 | C, `--rate 2` | 5,207 | 97% | see below | 617 | 0 | 0.7 s |
 | C, after 30 s of warm-up on all twelve cores | 7,889 | 80% | 9.0 s | 5,075 | 0 | 0.5 s |
 
-**The target of 90% is not shown.** The last run held about 90% for five seconds and then sank to 53%, while commits came to need 1.5 attempts. The likely cause is
-that a call which waits for a turn frees its room in the window, so new work keeps running into a growing convoy of turns. The next thing to try is to count
-such calls against up to half of the window.
+**These did not show the target of 90%.** The last run held about 90% for five seconds and then sank to 53%, while commits came to need 1.5 attempts. The likely cause is
+that a call which waits for a turn frees its room in the window, so new work keeps running into a growing convoy of turns. That was so: see [the convoy](#the-convoy).
 
 With `--rate 2` the usual load is 77% of the capacity. The median was normal 6 s after the overload, but a few hot transactions a second were still refused,
 so the run never had three normal seconds.
@@ -44,6 +43,37 @@ What went wrong on the way:
 - **B took a longer way for overload, for ever.** In virtual time, a cluster that moved 200 ms away left the window decaying by 5% a second, just fast enough
   to look healthy. A process now remembers its rate for longer, and on losing 30% of it with no cure, accepts the delay.
 - **Calls left the queue 100 ms before their deadline**, and became unknowns. The margin is now three times the recent delay.
+
+## The convoy
+
+These runs are `peak --scale 0.05 --fault overload` (158 processes), with servers and driver together on 16 cores that nothing else used. The machine's other 16 were overloaded
+(load 40 to 290), and in one sampled run the host withheld 0.7 to 2 cores.
+
+We counted the calls in each stage, every second. Calls that awaited turns on *ordinary* keys went from 300 to 7,700 in eight seconds, since each ticket holds off younger attempts,
+which then ask for turns. And a rerun that had waited 250 ms for a thread gave up its room, so the busier the process, the more work it let in.
+
+| Window | Overload | Capacity a second | Goodput | Normal after | Ran out of time |
+|---|---|---|---|---|---|
+| As before | 12 s | 8,473 | 92% | 15.8 s | 6,778 |
+| | 12 s | 9,891 | 86% | 9.9 s | 20,228 |
+| Waiters for turns take up to 3/4 of it; waiters for a thread keep their room | 12 s | 10,840 | 104% | 3.9 s | 558 |
+| And it shrinks while most await turns | 12 s | 10,251 | 110% | 4.9 s | 272 |
+| And a longer way is believed only after two bad seconds | 20 s | 6,479 | 118% | 6.9 s | 293 |
+| **And the delay includes the wait for a thread** (with the counters) | 20 s | 9,288 | **88%** | 3.9 s | 482 |
+| The same, without them | 20 s | 12,176 | 100% | 5.9 s | 557 |
+| | 20 s | 11,128 | 106% | 7.9 s | 479 |
+| | 20 s | 10,580 | **87%** | 2.9 s | 323 |
+| A later build, while the load on the machine fell | 20 s | 10,345 (understated) | 170% | 1.9 s | 504 |
+
+**Recovery is within 10 s in every run since, and goodput is not always 90%.** The steps after the first were chosen from the counters; single runs this noisy cannot rank them.
+Goodput passes 100% because the search stops at the first rate that is not carried, and batches grow beyond it.
+
+What is left: most runs sink late in the overload. In the one that was sampled, the driver's collector grew from 0.4 to 2.8 of the cores that it shares with the servers, so
+capacity itself falls. And a window still takes a long fall in its rate for a longer way, and then allows up to 350 ms. Holding it at 88 ms was not better: one such second carried 83%.
+
+**A queue as long as the deadline wastes every turn.** Turns go to the oldest, and a call within 100 ms of its deadline is not sent. With 400 writers in a cold driver, the hot header's queue got that long
+during the warm-up, and it then made 1.5 commits a second of 25. Waiters now leave twice as early as a holder would give up. The same run then made 8. The queue still did not drain, and why a
+handoff took so long there was not found.
 
 ## Who is refused?
 
@@ -73,9 +103,18 @@ alarm costs one hello, at most every 10 s.
 In those runs the 95 processes opened their shares at the start with a p99 of about 160 ms. A `reconnect` at scale 0.06, on a cluster that was overloaded
 before the fault, had all consoles current after 1.2 s.
 
+At `--scale 0.25 --rate 0.25` on 16 cores, the 750 consoles were all cut off at once. They were current again after 2.1 s and, in a second run, 1.6 s, and no transaction outside the hot berth
+was left unfinished. The hot berth was behind [before the fault](#the-convoy) in both, so these runs say nothing of its latency. All 788 processes opened their shares at the start with a p99 of 42 ms,
+as fast as their one driver started them.
+
 ## Pileups
 
-Over five minutes, the servers' live memory ended at 858 MiB with `pause-consoles` and 913 MiB without, and the consoles were current 2.2 s after waking.
+With `peak --scale 0.05` (158 processes) over five minutes, the servers' live memory ended at 905 MiB with `pause-consoles` and 986 MiB without. The consoles were current 0.97 s after waking.
+The paused run made 1.2% fewer commits: its paused consoles send nothing, and it refused 0.4% of its work, mostly in one spell of the busy machine. A try at `--scale 0.1`, with a load of 200 on its 16 cores, committed
+almost nothing even before the fault, and was stopped.
+
+
+Earlier, at scale 0.03, it ended at 858 MiB with `pause-consoles` and 913 MiB without, and the consoles were current 2.2 s after waking.
 The paused consoles send nothing, and that run was starved of CPU and refused 1.7% of its work, so it committed 3% less. A first try failed, because the paused
 driver was gone when it was to be woken; why is not known.
 
@@ -98,7 +137,7 @@ its deletes (heap and checkpoint), a gateway that does (heap), and a ledger that
 
 | What | Bound | What remains |
 |---|---|---|
-| A packet of 2 million items | The session is not read for a microsecond an item. A bulk load sends such packets, so they cannot be refused | Each still holds up its lane once, and many sessions can take turns at it |
+| A packet of very many items | 250,000, or the session ends, and it is not read for a microsecond an item. It was 2 million: see [review](review.md#what-one-commit-may-cost) | Many sessions can take turns at it |
 | A packet of millions of tiny messages | 65,536, or the session ends | |
 | An honest upload of over 10 s | Bytes count as signs of life; the port ends a drip | |
 | Sessions of one identity | At first three quarters of a gateway's, so two identities could fill it, and one with many sessions could take a lane's whole budget of commits. Now the last quarter of each is kept for identities that have little | About 500 identities can fill it, and without tokens everybody is an admin |

@@ -24,6 +24,30 @@ bugs lie just outside that.
 
 Nothing was found in the last voter, the lag, relayed parts, detours, the unlogged no, escrow, the ledger's floors, rejoining, or the second flight of appends.
 
+## What one commit may cost
+
+We feared for the gateway's lane, and meant to decode large packets in slices. A measurement showed that the group's thread suffers far more, and it also sends the heartbeats. One process
+committed, while a bystander added to counters in all groups of three servers. These are single runs on a busy machine, the first on shared cores.
+
+| One commit | Bystander's longest wait, before | Now |
+|---|---|---|
+| 250,000 small puts | 0.34 s | 0.36 s |
+| 2 million reads | 0.62 s | over the limit |
+| 2 million small puts | 2.8 s, elections, 3 failures | refused in the client |
+| 100,000 inserts at one place in a list (under 2 MB) | 8.5 s, elections, 2 failures | denied, 0.31 s |
+| 8,000 such with ids of 900 bytes | an entry of 171 MB | denied, 0.43 s |
+| 100,000 patches of one object of 1 MB | not tried | denied, 0.47 s |
+| 40,000 appends to a list | not tried | committed, 0.32 s |
+
+No election took place in that run. On cores with a load of 100, such commits held the bystander up for 2 s and did cause elections.
+
+- **Items** went from 2 million to 250,000, which also bounds decoding, in the lane and in each replica. 16 MB still fit in one commit if objects have 64 bytes.
+- **What depends on the state is rehearsed** before the vote (`Rehearsal`). The first version stopped in mid-write at 250,000 changes. That cost a second, and would have refused for ever the one insert
+  that must move a long run of neighbours. Now the limit is 8 MB and is checked between writes, so a single insert always passes and is not rehearsed.
+- **An entry stops growing** once its step is too large to be fed.
+
+Not bounded: the time that range reads take to validate, and that of one pass over a very long list.
+
 ## Tests that had been replaced
 
 | Test | Verdict |

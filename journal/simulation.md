@@ -55,40 +55,44 @@ One thing seen and left: coarse clocks that tick out of step pull each other for
 ## Traps
 
 `traps/run.sh` plants each patch in a scratch copy, runs seeds from 1 until one fails, and checks that this seed passes without the patch. Traps 1 to 14 are the
-variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. Traps 9 and 12 were last run
-by hand, on slightly later code than the others.
+variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. The last column is the first seed
+in later runs, with a closed time for each share.
 
-| Trap | First seed | Caught as |
-|---|---|---|
-| 1. A no is not logged | 38 | lost commit |
-| 2. A yes is forgotten before all have decided | 210 | lost commit |
-| 3. Prepared attempts expire | 2 | misordered times |
-| 4. Votes are matched by id alone | 3 | the store's own invariant (in an earlier run: refused but applied) |
-| 5. Only groups that know the id are fenced | 2 | aborted read |
-| 6. A closed time from the leader's memory | 1 | torn view |
-| 7. Appends share a mark | 142 | model: ordered against real time |
-| 8. A key's write time is not a maximum | 283 | model: replay differs |
-| 9. Committing below `last` | 9 | misordered times |
-| 10. A "latest" read that ignores marks | 6 | cycle |
-| 11. No read marks | 1 | misordered times |
-| 12. A group that was only read keeps its `last` | 52 | misordered times |
-| 13. Closing past a prepared writer | 1 | the hub's own invariant |
-| 14. A client's birth moves cluster time | 1 | a time that no clock has reached |
-| 15. A read-only commit without a quorum | 211 | model: stale read (earlier: cycle) |
-| 16. `Latest` ignores prepared writers | 30 | understated age |
-| 17. A parked commit is shown in part | 3 | watcher got a split commit |
-| 18. The floor follows one clock | 375 | expired too soon |
-| 19. Bounds ignore prepared adds | 4 | model: bound broken |
-| 20. Forgotten deletes pass validation | 17 | model: replay differs |
-| 21. Turns hold nobody off | 2 | starved in a storm |
-| 22. Nothing is parked | 3 | a bystander is stuck |
-| 23. The log is not synced | 4 | divergent reads |
-| 24. A restarted replica votes at once | 38 | never ready (earlier: lost commit) |
-| 25. Four voters commit on two | **none in 1,500** | only replication's `MovingTest` catches it |
-| 26. A net change from behind the horizon | 12 | model: replay differs |
-| 31. Merging a shortcut's frames trims too much | 1 | divergent reads |
-| 32. An open does not say how far a shortcut has got | 221 | the client's own invariant |
-| 33. A catch-up is applied below the view | 365 | model: replay differs |
+| Trap | First seed | Caught as | Later |
+|---|---|---|---|
+| 1. A no is not logged | 38 | lost commit | 16 |
+| 2. A yes is forgotten before all have decided | 210 | lost commit | 91 |
+| 3. Prepared attempts expire | 2 | misordered times | 2 |
+| 4. Votes are matched by id alone | 3 | the store's own invariant (in an earlier run: refused but applied) | 6 |
+| 5. Only groups that know the id are fenced | 2 | aborted read | 2 |
+| 6. A closed time from the leader's memory | 1 | torn view | 1 |
+| 7. Appends share a mark | 142 | model: ordered against real time | 290 |
+| 8. A key's write time is not a maximum | 283 | model: replay differs | 106 |
+| 9. Committing below `last` | 9 | misordered times | 1 |
+| 10. A "latest" read that ignores marks | 6 | cycle | 6 |
+| 11. No read marks | 1 | misordered times | 1 |
+| 12. A group that was only read keeps its `last` | 52 | misordered times | 5 |
+| 13. Closing past a prepared writer | 1 | the hub's own invariant | 1 |
+| 14. A client's birth moves cluster time | 1 | a time that no clock has reached | 1 |
+| 15. A read-only commit without a quorum | 211 | model: stale read (earlier: cycle) | 1019 |
+| 16. `Latest` ignores prepared writers | 30 | understated age | 29 |
+| 17. A parked commit is shown in part | 3 | watcher got a split commit | 3 |
+| 18. The floor follows one clock | 375 | expired too soon | 265 |
+| 19. Bounds ignore prepared adds | 4 | model: bound broken | 4 |
+| 20. Forgotten deletes pass validation | 17 | model: replay differs | 122 |
+| 21. Turns hold nobody off | 2 | starved in a storm | 39 |
+| 22. Nothing is parked | 3 | a bystander is stuck | 3 |
+| 23. The log is not synced | 4 | divergent reads | 3 |
+| 24. A restarted replica votes at once | 38 | never ready (earlier: lost commit) | 57 |
+| 25. Four voters commit on two | **none in 1,500** | only replication's `MovingTest` catches it | not run |
+| 26. A net change from behind the horizon | 12 | model: replay differs | 11 |
+| 27. The last voter ignores the others' proposals | | lost commit | 3 |
+| 28. The last voter commits alone when tired of waiting | | model: replay differs | 3 |
+| 29. The last voter takes one yes for all | | aborted read | 3 |
+| 30. Only the first share written is held back | | the store's own invariant | 4 |
+| 31. Merging a shortcut's frames trims too much | 1 | divergent reads | not run |
+| 32. An open does not say how far a shortcut has got | 221 | the client's own invariant | not run |
+| 33. A catch-up is applied below the view | 365 | model: replay differs | not run |
 
 ### What the survivors taught
 
