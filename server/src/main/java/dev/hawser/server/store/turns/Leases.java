@@ -28,8 +28,7 @@ final class Leases {
 
     void start(Ticket ticket) {
         if (ticket.request.leaseMicros() > 0) {
-            ticket.endsAtMicros =
-                    ticket.grantedAtMicros + ticket.request.leaseMicros() + (long) (USUAL_TURNS * usualTurnMicros);
+            ticket.endsAtMicros = ticket.grantedAtMicros + ticket.request.leaseMicros() + slackMicros();
             running.add(ticket);
         }
     }
@@ -39,6 +38,11 @@ final class Leases {
             long heldMicros = Math.min(nowMicros - ticket.grantedAtMicros, SLOWEST_TURN_MICROS);
             usualTurnMicros += SMOOTHING * (heldMicros - usualTurnMicros);
         }
+    }
+
+    /** Returns a time within which most turns are used. */
+    long slackMicros() {
+        return (long) (USUAL_TURNS * usualTurnMicros);
     }
 
     /** Returns a ticket whose lease has run out, or null. */

@@ -13,10 +13,8 @@ import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
 import dev.hawser.server.store.state.Prepared;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,18 +25,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets losers retry one at a time, oldest first, on a view that is fresh enough to win.
  *
- * <p>A ticket waits behind the youngest older ticket that it conflicts with. With none, it is at the front, and is
- * granted once the attempts that could still spoil it have been decided. From the moment that it queues, it holds off
- * younger attempts, so that a wide transaction cannot be starved by a stream of narrow ones.
- *
- * <p>No step here searches a queue. One that did would slow the leader just when queues grow, and so make them grow more.
+ * <p>A ticket waits in the {@link Queues}. At the front, it is granted once the attempts that could still spoil it have
+ * been decided. From the moment that it queues, it holds off younger attempts, so that a wide transaction cannot be
+ * starved by a stream of narrow ones.
  */
 public final class Turns {
     private static final int MAX_TICKETS = 50_000;
     private static final long LAPSE_MICROS = Micros.ofSeconds(1);
 
-    /** Tickets often arrive a little out of order, and taking a turn back at once would waste a handoff each time. */
-    private static final long GRACE_MICROS = Micros.ofMillis(10);
+    /** A younger ticket is often granted first, and taking its turn back at once would waste a handoff each time. */
+    private static final long LEAST_GRACE_MICROS = Micros.ofMillis(10);
 
     /** What turns need of their leader. */
     public interface Host {
@@ -60,14 +56,12 @@ public final class Turns {
     private final Host host;
     private final Map<TxId, Ticket> tickets = new LinkedHashMap<>();
     private final Leases leases = new Leases();
-    private final Set<Ticket> atFront = new LinkedHashSet<>();
-    private final ClaimTable<Seniority> allClaims = new ClaimTable<>(Comparator.naturalOrder());
-    private final ClaimTable<Seniority> frontClaims = new ClaimTable<>(Comparator.naturalOrder());
-    private final ClaimTable<Seniority> grantedClaims = new ClaimTable<>(Comparator.naturalOrder());
+    private final Queues queues;
 
     public Turns(GroupState state, Host host) {
         this.state = state;
         this.host = host;
+        queues = new Queues(id -> Objects.requireNonNull(tickets.get(id)), host::onLongQueue);
     }
 
     /** Takes a request, or the repeat of one, and tells whether it is new. */
@@ -85,8 +79,7 @@ public final class Turns {
         }
         var ticket = new Ticket(request, lane, host.nowMicros());
         tickets.put(request.id(), ticket);
-        allClaims.add(ticket.claims(), ticket.seniority);
-        takePlace(ticket);
+        queues.join(ticket);
         return true;
     }
 
@@ -97,13 +90,8 @@ public final class Turns {
             return;
         }
         tickets.remove(id);
-        allClaims.remove(ticket.claims(), ticket.seniority);
-        moveTo(Ticket.Stage.LEFT, ticket);
-        for (Ticket next : ticket.behind) {
-            if (next.stage == Ticket.Stage.BEHIND) {
-                takePlace(next);
-            }
-        }
+        leases.end(ticket, host.nowMicros());
+        queues.leave(ticket);
     }
 
     public void endOverdue() {
@@ -138,7 +126,7 @@ public final class Turns {
 
     /** Tells cheaply whether anybody queues in a share that the attempt touches. */
     public boolean concern(Attempt attempt) {
-        return allClaims.concerns(attempt);
+        return queues.allClaims.concerns(attempt);
     }
 
     /** Tells whether others queue behind the id's turn. */
@@ -150,7 +138,8 @@ public final class Turns {
     /** Returns the older turn that the attempt must give way to, or null. */
     public @Nullable Obstacle holdOff(Attempt attempt, boolean leavesMarks) {
         Ticket own = tickets.get(attempt.id());
-        ClaimTable<Seniority> rivals = own != null && own.stage == Ticket.Stage.GRANTED ? grantedClaims : allClaims;
+        ClaimTable<Seniority> rivals =
+                own != null && own.stage == Ticket.Stage.GRANTED ? queues.grantedClaims : queues.allClaims;
         var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
         Obstacle spoiled = null;
         boolean doomed = false;
@@ -170,14 +159,13 @@ public final class Turns {
 
     /** Grants the turns that have come. */
     public void grantReady() {
-        if (atFront.isEmpty()) {
+        if (queues.atFront.isEmpty()) {
             return;
         }
         Set<Seniority> threatened = threatened();
-        for (Ticket ticket : List.copyOf(atFront)) {
-            // An older ticket may have arrived since this one came to the front.
-            if (!threatened.contains(ticket.seniority) && isClear(ticket) && !queueBehindOlder(ticket)) {
-                moveTo(Ticket.Stage.GRANTED, ticket);
+        for (Ticket ticket : List.copyOf(queues.atFront)) {
+
+            if (!threatened.contains(ticket.seniority) && isClear(ticket) && queues.tryGrant(ticket)) {
                 ticket.grantedAtMicros = host.nowMicros();
                 leases.start(ticket);
                 sendGrant(ticket);
@@ -187,7 +175,7 @@ public final class Turns {
 
     /** Tells whether time alone could let a turn come. */
     public boolean needsRecheck() {
-        return !atFront.isEmpty() || !leases.isEmpty();
+        return !queues.atFront.isEmpty() || !leases.isEmpty();
     }
 
     private void renew(Ticket ticket, Mailbox lane) {
@@ -198,51 +186,9 @@ public final class Turns {
         }
     }
 
-    private void takePlace(Ticket ticket) {
-        if (!queueBehindOlder(ticket)) {
-            moveTo(Ticket.Stage.AT_FRONT, ticket);
-        }
-    }
-
-    private boolean queueBehindOlder(Ticket ticket) {
-        ClaimTable.Held<Seniority> nearest = null;
-        for (Claim claim : ticket.claims()) {
-            nearest = allClaims.later(
-                    nearest,
-                    allClaims.findLastBefore(
-                            ticket.seniority, claim, other -> other.mode().conflictsWith(claim.mode())));
-        }
-        if (nearest == null) {
-            return false;
-        }
-        Ticket ahead = ticketOf(nearest);
-        ahead.behind.add(ticket);
-        moveTo(Ticket.Stage.BEHIND, ticket);
-        if (ahead.stage == Ticket.Stage.BEHIND) {
-            host.onLongQueue();
-        }
-        return true;
-    }
-
-    private void moveTo(Ticket.Stage stage, Ticket ticket) {
-        if (ticket.stage == Ticket.Stage.AT_FRONT) {
-            atFront.remove(ticket);
-            frontClaims.remove(ticket.claims(), ticket.seniority);
-        } else if (ticket.stage == Ticket.Stage.GRANTED) {
-            grantedClaims.remove(ticket.claims(), ticket.seniority);
-            leases.end(ticket, host.nowMicros());
-        }
-        ticket.stage = stage;
-        if (stage == Ticket.Stage.AT_FRONT) {
-            atFront.add(ticket);
-            frontClaims.add(ticket.claims(), ticket.seniority);
-        } else if (stage == Ticket.Stage.GRANTED) {
-            grantedClaims.add(ticket.claims(), ticket.seniority);
-        }
-    }
-
     private boolean isClear(Ticket ticket) {
         long now = host.nowMicros();
+        long graceMicros = Math.max(LEAST_GRACE_MICROS, leases.slackMicros());
         for (Claim claim : ticket.claims()) {
             // A parked attempt may stay for hours. The holder is better told so than left to hold others off.
             Predicate<ClaimTable.Held<Prepared>> marks =
@@ -250,9 +196,9 @@ public final class Turns {
                             && !held.holder().isParked();
             Predicate<ClaimTable.Held<Seniority>> justGranted =
                     held -> held.claim().mode().conflictsWith(claim.mode())
-                            && now - ticketOf(held).grantedAtMicros < GRACE_MICROS;
+                            && now - queues.ticketOf(held).grantedAtMicros < graceMicros;
             if (state.undecided().marks().find(claim, marks) != null
-                    || grantedClaims.find(claim, justGranted) != null) {
+                    || queues.grantedClaims.find(claim, justGranted) != null) {
                 return false;
             }
         }
@@ -263,12 +209,12 @@ public final class Turns {
     private Set<Seniority> threatened() {
         Set<Seniority> threatened = new HashSet<>();
         for (Command.Validate admitted : host.admitted()) {
-            if (!frontClaims.concerns(admitted.attempt())) {
+            if (!queues.frontClaims.concerns(admitted.attempt())) {
                 continue;
             }
             boolean leavesMarks = admitted.leavesMarks();
             for (Claim claim : Claim.of(admitted.attempt())) {
-                frontClaims.forEachOverlapping(claim, held -> {
+                queues.frontClaims.forEachOverlapping(claim, held -> {
                     if (spoils(claim, leavesMarks, held.claim())) {
                         threatened.add(held.holder());
                     }
@@ -299,9 +245,5 @@ public final class Turns {
             }
         }
         host.grant(ticket.lane, ticket.request, time);
-    }
-
-    private Ticket ticketOf(ClaimTable.Held<Seniority> held) {
-        return Objects.requireNonNull(tickets.get(held.holder().id()));
     }
 }

@@ -1,0 +1,134 @@
+package dev.hawser.server.store.turns;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.store.state.ClaimTable;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each ticket in its place: behind an older one, at the front, or granted.
+ *
+ * <p>Writers of one key go strictly by age. Otherwise a ticket waits only for older ones that are at the front or granted,
+ * and passes those that are themselves waiting. If it did not, one slow turn would hold up its neighbours, they theirs,
+ * and so on through the share. Nobody starves: a ticket is never placed behind a younger one, and at the front it holds
+ * off all who are younger.
+ *
+ * <p>No step here searches a queue. One that did would slow the leader just when queues grow, and so make them grow more.
+ */
+final class Queues {
+    /** All who wait directly for a ticket are placed anew when it leaves. Beyond so many, they line up by age. */
+    private static final int MAX_ABREAST = 16;
+
+    final ClaimTable<Seniority> allClaims = new ClaimTable<>(Comparator.naturalOrder());
+    final ClaimTable<Seniority> frontClaims = new ClaimTable<>(Comparator.naturalOrder());
+    final ClaimTable<Seniority> grantedClaims = new ClaimTable<>(Comparator.naturalOrder());
+    final Set<Ticket> atFront = new LinkedHashSet<>();
+
+    private final Function<TxId, Ticket> tickets;
+    private final Runnable onLongQueue;
+
+    Queues(Function<TxId, Ticket> tickets, Runnable onLongQueue) {
+        this.tickets = tickets;
+        this.onLongQueue = onLongQueue;
+    }
+
+    void join(Ticket ticket) {
+        allClaims.add(ticket.claims(), ticket.seniority);
+        takePlace(ticket);
+    }
+
+    void leave(Ticket ticket) {
+        allClaims.remove(ticket.claims(), ticket.seniority);
+        moveTo(Ticket.Stage.LEFT, ticket);
+        ticket.behind.sort(Comparator.comparing(next -> next.seniority));
+        for (Ticket next : ticket.behind) {
+            if (next.stage == Ticket.Stage.BEHIND) {
+                takePlace(next);
+            }
+        }
+    }
+
+    /** Grants a ticket at the front, unless an older one has come there since. */
+    boolean tryGrant(Ticket ticket) {
+        if (queueBehindOlder(ticket)) {
+            return false;
+        }
+        moveTo(Ticket.Stage.GRANTED, ticket);
+        return true;
+    }
+
+    Ticket ticketOf(ClaimTable.Held<Seniority> held) {
+        return tickets.apply(held.holder().id());
+    }
+
+    private void takePlace(Ticket ticket) {
+        if (!queueBehindOlder(ticket)) {
+            moveTo(Ticket.Stage.AT_FRONT, ticket);
+        }
+    }
+
+    private boolean queueBehindOlder(Ticket ticket) {
+        Ticket ahead = aheadOf(ticket);
+        if (ahead == null) {
+            return false;
+        }
+        ahead.behind.add(ticket);
+        moveTo(Ticket.Stage.BEHIND, ticket);
+        if (ahead.stage == Ticket.Stage.BEHIND) {
+            onLongQueue.run();
+        }
+        return true;
+    }
+
+    private @Nullable Ticket aheadOf(Ticket ticket) {
+        Ticket ahead = nearestOlder(ticket, allClaims, Queues::bothWrite);
+        if (ahead != null) {
+            return ahead;
+        }
+        ahead = nearestOlder(ticket, frontClaims, Claim.Mode::conflictsWith);
+        if (ahead == null) {
+            ahead = nearestOlder(ticket, grantedClaims, Claim.Mode::conflictsWith);
+        }
+        boolean crowded = ahead != null && ahead.behind.size() >= MAX_ABREAST;
+        return crowded ? nearestOlder(ticket, allClaims, Claim.Mode::conflictsWith) : ahead;
+    }
+
+    private static boolean bothWrite(Claim.Mode own, Claim.Mode other) {
+        return own == Claim.Mode.WRITE && other == Claim.Mode.WRITE;
+    }
+
+    private @Nullable Ticket nearestOlder(
+            Ticket ticket, ClaimTable<Seniority> among, BiPredicate<Claim.Mode, Claim.Mode> clash) {
+        ClaimTable.Held<Seniority> nearest = null;
+        for (Claim claim : ticket.claims()) {
+            // A claim that no writer would clash with has nothing to look for.
+            if (clash.test(claim.mode(), Claim.Mode.WRITE)) {
+                nearest = among.later(
+                        nearest,
+                        among.findLastBefore(ticket.seniority, claim, other -> clash.test(claim.mode(), other.mode())));
+            }
+        }
+        return nearest == null ? null : ticketOf(nearest);
+    }
+
+    private void moveTo(Ticket.Stage stage, Ticket ticket) {
+        if (ticket.stage == Ticket.Stage.AT_FRONT) {
+            atFront.remove(ticket);
+            frontClaims.remove(ticket.claims(), ticket.seniority);
+        } else if (ticket.stage == Ticket.Stage.GRANTED) {
+            grantedClaims.remove(ticket.claims(), ticket.seniority);
+        }
+        ticket.stage = stage;
+        if (stage == Ticket.Stage.AT_FRONT) {
+            atFront.add(ticket);
+            frontClaims.add(ticket.claims(), ticket.seniority);
+        } else if (stage == Ticket.Stage.GRANTED) {
+            grantedClaims.add(ticket.claims(), ticket.seniority);
+        }
+    }
+}
