@@ -63,10 +63,12 @@ public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> g
         return groups.get(number);
     }
 
-    /** Returns how many replicas the server is meant to have. */
+    /** Returns how many replicas the server is meant to have. The directory's is too quiet to count. */
     public int replicasOn(int server) {
-        return (int)
-                groups.stream().filter(group -> group.wanted().contains(server)).count();
+        return (int) groups.stream()
+                .skip(1)
+                .filter(group -> group.wanted().contains(server))
+                .count();
     }
 
     /** Returns how many groups the server is meant to lead. The directory's is too quiet to count. */

@@ -86,7 +86,9 @@ public final class Planner {
                     && !group.wanted().contains(to)
                     && !group.leaving().contains(to)) {
                 int zoneGain = layout.zoneMates(from, staying) - layout.zoneMates(to, staying);
-                int loadGap = replicaCounts.getOrDefault(from, 0) - replicaCounts.getOrDefault(to, 0);
+                int loadGap = group.number() == Directory.GROUP
+                        ? 0
+                        : replicaCounts.getOrDefault(from, 0) - replicaCounts.getOrDefault(to, 0);
                 options.add(new Option(new Command.Move(group.number(), from, to), vacates, zoneGain, loadGap));
             }
         }
