@@ -111,7 +111,8 @@ as fast as their one driver started them.
 
 With `peak --scale 0.05` (158 processes) over five minutes, the servers' live memory ended at 905 MiB with `pause-consoles` and 986 MiB without. The consoles were current 0.97 s after waking.
 The paused run made 1.2% fewer commits: its paused consoles send nothing, and it refused 0.4% of its work, mostly in one spell of the busy machine. A try at `--scale 0.1`, with a load of 200 on its 16 cores, committed
-almost nothing even before the fault, and was stopped.
+almost nothing even before the fault, and was stopped. Later, with a load of about 100, both runs of `--scale 0.1 --rate 0.4` (316 processes) were made side by side:
+1,610 MiB with the fault and 1,713 without, and the consoles current after 1.1 s. Each left about 0.1% of its work unfinished.
 
 
 Earlier, at scale 0.03, it ended at 858 MiB with `pause-consoles` and 913 MiB without, and the consoles were current 2.2 s after waking.
