@@ -34,7 +34,15 @@ public final class ShareWriter implements ShareReader {
 
     private @Nullable Preview preview;
 
-    /** Starts on a copy. A read of a key that is in doubt is recorded and then passed to the handler, which must throw. */
+    /** The last few objects looked up. A put compares with what the body has just read, and a look-up makes a copy. */
+private final @Nullable Found[] lately = new Found[4];
+
+private int lookUps;
+
+@SuppressWarnings("ArrayRecordComponent")
+private record Found(Key key, byte @Nullable [] object) {}
+
+/** Starts on a copy. A read of a key that is in doubt is recorded and then passed to the handler, which must throw. */
     public ShareWriter(ShareCopy base, Consumer<Key> onDoubt) {
         this.base = base;
         this.onDoubt = onDoubt;
@@ -69,7 +77,7 @@ public final class ShareWriter implements ShareReader {
     public byte @Nullable [] peek(Key key) {
         return writesUnnamedKeys || writesByKey.containsKey(key)
                 ? previewed().get(key)
-                : base.contents().get(key);
+                : inBase(key);
     }
 
     public boolean hasRead(Key key) {
@@ -131,7 +139,18 @@ public final class ShareWriter implements ShareReader {
         return new Part(share, reads.spans(), guards, kept);
     }
 
-    private Preview previewed() {
+    private byte @Nullable [] inBase(Key key) {
+    for (Found found : lately) {
+        if (found != null && found.key.equals(key)) {
+            return found.object;
+        }
+    }
+    byte[] object = base.contents().get(key);
+    lately[lookUps++ & (lately.length - 1)] = new Found(key, object);
+    return object;
+}
+
+private Preview previewed() {
         if (preview == null) {
             preview = new Preview(base.contents());
         }

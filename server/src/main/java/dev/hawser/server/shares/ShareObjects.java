@@ -25,6 +25,7 @@ public final class ShareObjects {
 
     private long lastWrite;
     private long horizon;
+private int largestBytes;
 
     public @Nullable Stored get(Key key) {
         return objects.get(key);
@@ -49,7 +50,10 @@ public final class ShareObjects {
         return horizon;
     }
 
-    /** Makes the change, and tells whether it did anything: deleting an absent key does not. */
+    /** Returns a size that no object exceeds. Replicas may differ in it, so it may only spare a look-up. */
+public int largestBytes() { return largestBytes; }
+
+/** Makes the change, and tells whether it did anything: deleting an absent key does not. */
     public boolean apply(Change change, long time) {
         lastWrite = Math.max(lastWrite, time);
         Key key = change.key();
@@ -63,10 +67,10 @@ public final class ShareObjects {
         objects.update(key, before -> {
             if (before == null) {
                 forgetDelete(key);
-                return new Stored(time, Objects.requireNonNull(change.applyTo(null)));
+                return stored(time, Objects.requireNonNull(change.applyTo(null)));
             }
             // Adds that commute can be applied out of time order.
-            return new Stored(Math.max(time, before.time()), Objects.requireNonNull(change.applyTo(before.object())));
+            return stored(Math.max(time, before.time()), Objects.requireNonNull(change.applyTo(before.object())));
         });
         return true;
     }
@@ -116,7 +120,7 @@ public final class ShareObjects {
             Key key = Key.read(chunk);
             long time = chunk.readVarint();
             if (chunk.readBoolean()) {
-                objects.put(key, new Stored(time, chunk.readBytes()));
+                objects.put(key, stored(time, chunk.readBytes()));
             } else {
                 rememberDelete(key, time);
             }
@@ -138,7 +142,12 @@ public final class ShareObjects {
         return null;
     }
 
-    private void rememberDelete(Key key, long time) {
+    private Stored stored(long time, byte[] object) {
+largestBytes = Math.max(largestBytes, object.length);
+return new Stored(time, object);
+}
+
+private void rememberDelete(Key key, long time) {
         deleteTimes.put(key, time);
         deletesByTime.put(timeFirst(time, key), key);
     }
