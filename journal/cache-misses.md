@@ -2,14 +2,14 @@
 
 ## The problem
 
-Every copy of a share is a B+ tree: in each process, in each gateway's hub and on each replica. Few of them fit the processor's cache. In a profile of `moves` on a quiet
+Every copy of a share was a B+ tree: in each gateway's hub, on each replica and, until [packed pages](client-views.md#packed-pages) replaced it there, in each process. Few of them fit the processor's cache. In a profile of `moves` on a quiet
 machine, applying changes to trees was 35% of the client's loop, and look-ups and updates were 29% of the store's threads. The hottest lines did no work: they were the first
 load from a node, or from an old value. A descent has about five such loads on each level, and each needs the one before.
 
 ## Options
 
 1. **A node's common prefix kept once.** Keys start with their collection's name, so a leaf's keys shrink from about ten cache lines to three.
-2. **Descend to several keys side by side** (`Prefetch`), and then do the real work on a warm cache. A frame's section, a batch and a fold all know their keys beforehand.
+2. **Descend to several keys side by side** (`Prefetch`), and then do the real work on a warm cache. A batch and a fold both know their keys beforehand.
 3. **Apply shares on several threads.** Not built. It saves no CPU, which is what `peak` lacks, and the client's engine would no longer be one deterministic loop.
 4. **A hash index beside the tree.** Not built: a snapshot would need its own version of it ([client-views](client-views.md)).
 

@@ -59,7 +59,7 @@ A move between shares is a delete and a put, and would drop unknown fields, in t
 The usual index is updated as each frame is applied. It would have to be a persistent structure in every snapshot, would run the
 application's code on the connection's thread, and would need a second mechanism for a transaction's own writes. We did not build it.
 
-Versions of a share are B+ trees that share their nodes, so the difference between any two costs only what changed. An index
+Versions of a share share their pages, so the difference between any two costs only what changed. An index
 remembers the version that it describes, and moves to the one that it is asked about:
 
 | | |
