@@ -52,9 +52,9 @@ final class LocalClusterOptions {
     }
 
     LocalCluster start(WarmHeaps heaps) {
-        ClusterPlan plan =
-                ClusterPlan.servers(servers).gateways(gateways).jvmOptions(jvmOptions.toArray(String[]::new));
+        ClusterPlan plan = ClusterPlan.servers(servers).gateways(gateways);
         heaps.applyTo(plan);
+        plan.jvmOptions(jvmOptions.toArray(String[]::new));
         if (replicas != null) {
             plan.replicas(replicas);
         }

@@ -23,8 +23,13 @@ final class WarmHeaps {
     private static final int SERVER_BASE_MIB = 2048;
     private static final int SERVER_KIB_PER_CONTAINER = 6;
 
-    /** More would finish sooner, but take the cores that the run needs in the meantime. */
-    private static final int COLLECTOR_THREADS = 2;
+    /** What a server takes by default on a machine of its own. It gets that where there is plenty. */
+    private static final int AMPLE_SERVER_MIB = 8192;
+
+    private static final int MACHINE_MIB_PER_SERVER_MIB = 16;
+
+    /** Each JVM sizes its collector as if it had the machine to itself. More would finish sooner, but hold up the run. */
+    private static final String FEW_COLLECTOR_THREADS = "-XX:ConcGCThreads=2";
 
     private final long serverMib;
     private final boolean suitable;
@@ -32,7 +37,9 @@ final class WarmHeaps {
 
     WarmHeaps(Plan plan, int servers) {
         Workload workload = plan.workload();
-        serverMib = SERVER_BASE_MIB + (long) workload.containers() * SERVER_KIB_PER_CONTAINER / 1024;
+        long leastMib = SERVER_BASE_MIB + (long) workload.containers() * SERVER_KIB_PER_CONTAINER / 1024;
+        long ampleMib = Math.min(AMPLE_SERVER_MIB, machineMib() / MACHINE_MIB_PER_SERVER_MIB);
+        serverMib = workload.containers() >= LEAST_CONTAINERS ? Math.max(leastMib, ampleMib) : leastMib;
         long copies = IntStream.range(0, workload.processes())
                 .mapToLong(process -> workload.sharesOf(process).size())
                 .sum();
@@ -46,14 +53,12 @@ final class WarmHeaps {
     /** Gives the servers the {@code memory} setting, as an operator would. */
     void applyTo(ClusterPlan plan) {
         if (suitable) {
-            plan.setting("memory", serverMib + "m");
+            plan.setting("memory", serverMib + "m").jvmOptions(FEW_COLLECTOR_THREADS);
         }
     }
 
     List<String> forDrivers(List<String> given) {
-        return appliesBeside(given)
-                ? join(join(options, List.of("-XX:ConcGCThreads=" + COLLECTOR_THREADS)), given)
-                : given;
+        return appliesBeside(given) ? join(join(options, List.of(FEW_COLLECTOR_THREADS)), given) : given;
     }
 
     /** Whoever names a collector gets only what they ask for. */

@@ -35,14 +35,14 @@ public final class ShareWriter implements ShareReader {
     private @Nullable Preview preview;
 
     /** The last few objects looked up. A put compares with what the body has just read, and a look-up makes a copy. */
-private final @Nullable Found[] lately = new Found[4];
+    private final @Nullable Found[] lately = new Found[4];
 
-private int lookUps;
+    private int lookUps;
 
-@SuppressWarnings("ArrayRecordComponent")
-private record Found(Key key, byte @Nullable [] object) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Found(Key key, byte @Nullable [] object) {}
 
-/** Starts on a copy. A read of a key that is in doubt is recorded and then passed to the handler, which must throw. */
+    /** Starts on a copy. A read of a key that is in doubt is recorded and then passed to the handler, which must throw. */
     public ShareWriter(ShareCopy base, Consumer<Key> onDoubt) {
         this.base = base;
         this.onDoubt = onDoubt;
@@ -75,9 +75,7 @@ private record Found(Key key, byte @Nullable [] object) {}
 
     /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
     public byte @Nullable [] peek(Key key) {
-        return writesUnnamedKeys || writesByKey.containsKey(key)
-                ? previewed().get(key)
-                : inBase(key);
+        return writesUnnamedKeys || writesByKey.containsKey(key) ? previewed().get(key) : inBase(key);
     }
 
     public boolean hasRead(Key key) {
@@ -140,17 +138,17 @@ private record Found(Key key, byte @Nullable [] object) {}
     }
 
     private byte @Nullable [] inBase(Key key) {
-    for (Found found : lately) {
-        if (found != null && found.key.equals(key)) {
-            return found.object;
+        for (Found found : lately) {
+            if (found != null && found.key.equals(key)) {
+                return found.object;
+            }
         }
+        byte[] object = base.contents().get(key);
+        lately[lookUps++ & (lately.length - 1)] = new Found(key, object);
+        return object;
     }
-    byte[] object = base.contents().get(key);
-    lately[lookUps++ & (lately.length - 1)] = new Found(key, object);
-    return object;
-}
 
-private Preview previewed() {
+    private Preview previewed() {
         if (preview == null) {
             preview = new Preview(base.contents());
         }

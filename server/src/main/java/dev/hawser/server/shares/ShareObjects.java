@@ -25,7 +25,7 @@ public final class ShareObjects {
 
     private long lastWrite;
     private long horizon;
-private int largestBytes;
+    private int largestBytes;
 
     public @Nullable Stored get(Key key) {
         return objects.get(key);
@@ -51,9 +51,11 @@ private int largestBytes;
     }
 
     /** Returns a size that no object exceeds. Replicas may differ in it, so it may only spare a look-up. */
-public int largestBytes() { return largestBytes; }
+    public int largestBytes() {
+        return largestBytes;
+    }
 
-/** Makes the change, and tells whether it did anything: deleting an absent key does not. */
+    /** Makes the change, and tells whether it did anything: deleting an absent key does not. */
     public boolean apply(Change change, long time) {
         lastWrite = Math.max(lastWrite, time);
         Key key = change.key();
@@ -143,11 +145,11 @@ public int largestBytes() { return largestBytes; }
     }
 
     private Stored stored(long time, byte[] object) {
-largestBytes = Math.max(largestBytes, object.length);
-return new Stored(time, object);
-}
+        largestBytes = Math.max(largestBytes, object.length);
+        return new Stored(time, object);
+    }
 
-private void rememberDelete(Key key, long time) {
+    private void rememberDelete(Key key, long time) {
         deleteTimes.put(key, time);
         deletesByTime.put(timeFirst(time, key), key);
     }

@@ -143,8 +143,10 @@ public final class Validator {
         } else {
             return false;
         }
-        if (share.largestBytes() + patch.length <= Fields.MAX_OBJECT_BYTES) { return false; }
-byte[] object = share.objectAt(write.key());
+        if (share.largestBytes() + patch.length <= Fields.MAX_OBJECT_BYTES) {
+            return false;
+        }
+        byte[] object = share.objectAt(write.key());
         return object != null
                 && object.length + patch.length > Fields.MAX_OBJECT_BYTES
                 && Fields.merge(object, patch).length > Fields.MAX_OBJECT_BYTES;
