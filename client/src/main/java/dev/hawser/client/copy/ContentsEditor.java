@@ -93,8 +93,11 @@ public final class ContentsEditor {
         int grownBytes = (int) Math.min(reach * longestTailBytes(), full.capacityBytes() * GROWTH);
         if (full.scanned) {
             fold();
-        } else if (grownBytes >= 2 * full.capacityBytes()) {
-            tail = full.grown(grownBytes);
+            return;
+        }
+        Tail grown = grownBytes >= 2 * full.capacityBytes() ? full.grown(grownBytes) : null;
+        if (grown != null) {
+            tail = grown;
         } else {
             fold();
             nextTailBytes = full.capacityBytes() * GROWTH;

@@ -63,11 +63,18 @@ final class Tail {
         return changes.length;
     }
 
-    /** Returns a tail with the same changes and at least twice the room. */
+    /**
+     * Returns a tail with the same changes and at least twice the room, or null if its index would be full. Keys that
+     * share a chain here may each start one there, and a writer could choose them so.
+     */
+    @Nullable
     Tail grown(int capacityBytes) {
         var grown = new Tail(base, capacityBytes);
         var change = new ChangeCursor();
         for (int next = 0; next < length; next = change.end()) {
+            if (grown.isIndexFull()) {
+                return null;
+            }
             change.moveTo(changes, next + LINK_BYTES, length);
             int hash = hashOf(change);
             grown.link(change, hash, grown.placeOf(hash));
@@ -80,7 +87,7 @@ final class Tail {
         int hash = hashOf(change);
         int place = placeOf(hash);
         ChangeCursor kept = change.isPartial() && endsInManyPartials(index[place]) ? asPut(change.decode()) : change;
-        if (!fits(kept, changes.length - length) || chains >= index.length * 3 / 4) {
+        if (!fits(kept, changes.length - length) || isIndexFull()) {
             return false;
         }
         link(kept, hash, place);
@@ -130,6 +137,11 @@ final class Tail {
         int partials = change.isPartial() ? Math.min(PARTIALS_MASK, (slot & PARTIALS_MASK) + ONE_PARTIAL) : 0;
         // A reader of an older version may see the new slot, and must then see the link too.
         SLOTS.setRelease(index, place, (hash & HASH_MASK) | partials | position);
+    }
+
+    /** A search ends only at its chain or at a free slot, so some must stay free. */
+    private boolean isIndexFull() {
+        return chains >= index.length * 3 / 4;
     }
 
     private static boolean endsInManyPartials(int slot) {
