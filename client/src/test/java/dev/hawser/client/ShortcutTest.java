@@ -168,6 +168,29 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void aNewTokenIsPassedOnOnceInEachSession() {
+        token = "second";
+        loop.passMillis(20_000);
+
+        assertThat(gateway.take(ToGateway.Renew.class).token()).isEqualTo("second");
+        assertThat(leader.takeAll(ToGateway.Renew.class)).containsExactly(new ToGateway.Renew("second"));
+    }
+
+    @Test
+    void anAttemptWhoseShortcutExpiresMayHaveGotThroughSoIsNeverCalledRefused() {
+        var call = rewriteSlot("!");
+        Attempt attempt = submitByShortcut(call);
+
+        leader.send(new ToProcess.Goodbye(problem(Problem.Code.UNAUTHENTICATED)));
+        assertThat(submitted().id()).isEqualTo(attempt.id());
+        gateway.send(new ToProcess.Refused(attempt.id(), attempt.number(), problem(Problem.Code.OVERLOADED)));
+        assertThat(call).isNotDone();
+
+        loop.passMillis(10_000);
+        assertThat(done(call)).isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
     void aShortcutThatLacksAShareIsNotUsed() {
         leader.unavailable = List.of(BERTH);
         loop.passMillis(2_000);

@@ -132,9 +132,32 @@ class AccessTest {
     }
 
     @Test
+    void aShortcutHasOnlyTheRightsAndTheLifeOfItsOwnLatestToken() {
+        assertThat(shortcutTo(scene.gate.id()).goodbye()).isEqualTo(Code.FORBIDDEN);
+
+        ScriptedProcess shortcut = shortcutTo(scene.yard.id());
+        scene.runMillis(4_000);
+        shortcut.say(new Renew(token(CLERK, new Grant(Right.READ, "*"))));
+        shortcut.say(new Submit(scene.attempt(scene.newId(CLERK), scene.yard)));
+        assertThat(shortcut.takeOne(ToProcess.Refused.class).problem().code()).isEqualTo(Code.FORBIDDEN);
+
+        scene.runMillis(4_900);
+        assertThat(shortcut.closed).isFalse();
+        scene.runMillis(200);
+        assertThat(shortcut.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
+    }
+
+    @Test
     void aSessionCannotChangeItsIdentity() {
         clerk.say(new Renew(token(6, WRITE_YARD, READ_BERTH)));
         assertThat(clerk.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
+    }
+
+    private ScriptedProcess shortcutTo(int share) {
+        var shortcut = new ScriptedProcess(scene);
+        shortcut.say(new ToGateway.Hello(
+                ToGateway.VERSION, 0, token(CLERK, WRITE_YARD), 0, List.of(share), ToGateway.Hello.Role.SHORTCUT));
+        return shortcut;
     }
 
     private String token(int owner, Grant... grants) {
