@@ -6,8 +6,10 @@ import dev.hawser.audit.client.Probes;
 import dev.hawser.audit.client.Waits;
 import dev.hawser.audit.fault.Consoles;
 import dev.hawser.audit.fault.Diary;
+import dev.hawser.audit.fault.Layout;
 import dev.hawser.audit.fault.Network;
 import dev.hawser.audit.fault.ServerFaults;
+import dev.hawser.audit.fault.Switchboard;
 import dev.hawser.audit.record.Recorder;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
@@ -29,6 +31,7 @@ import java.util.stream.Collectors;
 final class Audit {
     /**
      * @param faults the kinds of server fault to go through, again and again in random orders, until the duration is over
+     * @param rush whether the clients keep one object hot throughout, and may take shortcuts
      * @param stormWriters how many connections write the hot object afterwards
      * @param patience how long the cluster may take over anything once faults have ended
      */
@@ -38,6 +41,7 @@ final class Audit {
             int clients,
             List<ServerFaults.Kind> faults,
             boolean replacesServer,
+            boolean rush,
             int stormWriters,
             Duration patience) {}
 
@@ -60,7 +64,7 @@ final class Audit {
     void runAgainst(Endpoint endpoint) throws IOException {
         HarbourMaster master = new HarbourMaster(endpoint, recorder, settings.patience);
         master.stock();
-        try (Consoles consoles = new Consoles(name -> endpoint, folder, diary, new Random(dice.nextLong()))) {
+        try (Consoles consoles = consoles(name -> endpoint)) {
             work(
                     consoles,
                     List.of(consoles::killOne, consoles::freezeOne),
@@ -69,15 +73,15 @@ final class Audit {
         settle(master);
     }
 
-    void runLocally(int servers, int replicas, boolean secured) throws IOException {
+    void runLocally(Layout layout) throws IOException {
         try (Network network = new Network();
-                LocalCluster cluster =
-                        LocalCluster.start(folder.resolve("cluster"), plan(servers, replicas, secured, network))) {
+                LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), plan(layout, network))) {
+            Switchboard switchboard = settings.rush ? new Switchboard(cluster, network, folder) : null;
+            cluster.startAll();
             Optional<TrialSecurity> security = cluster.folder().security();
             Endpoint endpoint = new Endpoint(
                     cluster.addresses(),
                     "port/",
-                    false,
                     security.map(TrialSecurity::authority).orElse(null),
                     security.map(TrialSecurity::adminTokenFile).orElse(null));
             HarbourMaster master = new HarbourMaster(endpoint, recorder, settings.patience);
@@ -86,36 +90,50 @@ final class Audit {
             probes.limits();
             security.ifPresent(keys -> probes.rights(keys, folder.resolve("forger")));
 
-            List<ServerProcess> founders = List.copyOf(cluster.servers());
-            List<String> names =
-                    founders.stream().map(server -> Network.server(server.id())).toList();
-            Function<String, Endpoint> proxied = client -> endpoint.only(founders.stream()
-                    .map(server -> network.route(client, Network.server(server.id()), server.address()))
-                    .collect(Collectors.joining(",")));
+            List<ServerProcess> founders = cluster.servers();
+            Function<String, Endpoint> proxied = client -> switchboard != null
+                    ? endpoint.resolvedBy(switchboard.connect(client))
+                    : endpoint.only(founders.stream()
+                            .map(server -> network.route(client, Network.server(server.id()), server.address()))
+                            .collect(Collectors.joining(",")));
             ServerFaults faults = new ServerFaults(
-                    cluster, replicas, network, endpoint, diary, new Random(dice.nextLong()), settings.patience);
-            try (Consoles consoles = new Consoles(proxied, folder, diary, new Random(dice.nextLong()))) {
-                List<Runnable> clientFaults = List.of(
-                        () -> consoles.cutOne(network, names, true),
-                        consoles::killOne,
-                        () -> consoles.cutOne(network, names, false),
-                        consoles::freezeOne);
-                work(consoles, clientFaults, () -> inflictAll(faults));
+                    cluster, layout, network, endpoint, diary, new Random(dice.nextLong()), settings.patience);
+            try (Consoles consoles = consoles(proxied)) {
+                work(consoles, clientFaults(consoles, network, founders), () -> inflictAll(faults));
             }
+            diary.say("shortcuts dialled: " + (layout.secured() ? "hidden by TLS" : network.shortcuts()));
             settle(master);
             faults.countSurvivors();
         }
     }
 
-    private static ClusterPlan plan(int servers, int replicas, boolean secured, Network network) {
-        ClusterPlan plan = ClusterPlan.servers(servers)
-                .replicas(replicas)
-                .groups(ServerFaults.FIRST_GROUPS)
+    private Consoles consoles(Function<String, Endpoint> endpoints) {
+        return new Consoles(endpoints, folder, diary, new Random(dice.nextLong()), settings.rush);
+    }
+
+    private List<Runnable> clientFaults(Consoles consoles, Network network, List<ServerProcess> servers) {
+        List<String> names =
+                servers.stream().map(server -> Network.server(server.id())).toList();
+        List<Runnable> faults = new ArrayList<>(List.of(
+                () -> consoles.cutOne(network, names, true),
+                consoles::killOne,
+                () -> consoles.cutOne(network, names, false),
+                consoles::freezeOne));
+        if (settings.rush) {
+            faults.add(() -> consoles.stutter(network, names));
+        }
+        return faults;
+    }
+
+    private static ClusterPlan plan(Layout layout, Network network) {
+        ClusterPlan plan = ClusterPlan.servers(layout.servers())
+                .replicas(layout.replicas())
+                .groups(layout.groups())
                 .setting("threads.store", "2")
                 .setting("threads.gateway", "1")
                 .jvmOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
                 .router((from, to, address) -> network.route(Network.server(from), Network.server(to), address));
-        return secured ? plan.secured() : plan;
+        return layout.secured() ? plan.secured() : plan;
     }
 
     private void work(Consoles consoles, List<Runnable> clientFaults, Runnable serverFaults) {

@@ -1,6 +1,7 @@
 package dev.hawser.audit;
 
 import dev.hawser.audit.client.Endpoint;
+import dev.hawser.audit.fault.Layout;
 import dev.hawser.audit.fault.ServerFaults;
 import dev.hawser.audit.judge.Judge;
 import dev.hawser.audit.judge.Verdict;
@@ -56,11 +57,20 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--storm", description = "Connections that write one object for 20 s at the end.")
     private int stormWriters;
 
+    @Option(
+            names = "--rush",
+            description = "Keeps one object hot and many commits in flight throughout, and lets clients take shortcuts."
+                    + " A local cluster then needs Linux.")
+    private boolean rush;
+
     @Option(names = "--replicas", description = "Replicas of each group of the local cluster: 3 or 5.")
     private int replicas = 3;
 
     @Option(names = "--servers", description = "Its servers, if more than the replicas.")
     private int servers = 3;
+
+    @Option(names = "--groups", description = "Its groups at the start, over which six shares are dealt.")
+    private int groups = 5;
 
     @Option(names = "--secure", description = "Gives the local cluster TLS and tokens, and tries the rights.")
     private boolean secure;
@@ -107,16 +117,19 @@ public final class AuditCommand implements Callable<Integer> {
         if (keep != null && Files.exists(keep)) {
             throw new IllegalArgumentException(keep + " exists. Name a new folder.");
         }
-        var settings = new Audit.Settings(seed, duration, clients, faults, true, stormWriters, patience);
+        // In a rush, clients would find their own way to a new server, which no cut could close.
+        boolean replacesServer = !rush;
+        var settings =
+                new Audit.Settings(seed, duration, clients, faults, replacesServer, rush, stormWriters, patience);
         Path folder = keep == null ? Folders.createTemporary() : Files.createDirectories(keep.toAbsolutePath());
         out.println("Recording in " + folder);
         try (Recorder recorder = new Recorder(folder, "master")) {
             Audit audit = new Audit(settings, folder, recorder, out);
             if (addresses == null) {
-                audit.runLocally(Math.max(servers, replicas), replicas, secure);
+                audit.runLocally(new Layout(Math.max(servers, replicas), replicas, groups, secure));
             } else {
                 String prefix = "audit/" + UUID.randomUUID() + "/";
-                audit.runAgainst(new Endpoint(addresses, prefix, false, trust, tokenFile));
+                audit.runAgainst(new Endpoint(addresses, prefix, trust, tokenFile));
             }
         }
         return folder;

@@ -2,6 +2,7 @@ package dev.hawser.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.audit.fault.Layout;
 import dev.hawser.audit.fault.ServerFaults;
 import dev.hawser.audit.judge.Judge;
 import dev.hawser.audit.judge.Promise;
@@ -25,10 +26,17 @@ class AuditTest {
     @Test
     void realServersKeepTheirPromisesWhenOneLosesItsDisk(@TempDir Path folder) throws IOException {
         var settings = new Audit.Settings(
-                1, Duration.ofSeconds(1), 2, List.of(ServerFaults.Kind.EMPTY_DISK), false, 0, Duration.ofMinutes(2));
+                1,
+                Duration.ofSeconds(1),
+                2,
+                List.of(ServerFaults.Kind.EMPTY_DISK),
+                false,
+                false,
+                0,
+                Duration.ofMinutes(2));
         StringWriter diary = new StringWriter();
         try (Recorder recorder = new Recorder(folder, "master")) {
-            new Audit(settings, folder, recorder, new PrintWriter(diary)).runLocally(3, 3, false);
+            new Audit(settings, folder, recorder, new PrintWriter(diary)).runLocally(new Layout(3, 3, 5, false));
         }
 
         Verdict verdict = Judge.judge(Recorder.readAll(folder));

@@ -27,9 +27,11 @@ import org.slf4j.LoggerFactory;
 /**
  * A client process. One connection works and watches. A second opens and closes shares, and resolves the first one's
  * transactions while they are in flight. The process works until its input ends, and it has committed once more.
+ * In a rush, both connections also write the hot object without a pause.
  */
 public final class Console {
     private static final int WORKERS = 6;
+    private static final int COUNTERS_IN_A_RUSH = 3;
     private static final Duration FOR_EVER = Duration.ofDays(1);
     private static final long PAUSE_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -37,23 +39,26 @@ public final class Console {
     private final Endpoint endpoint;
     private final Recorder recorder;
     private final Random seeds;
+    private final boolean rush;
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicLong lastCommitBeganNanos = new AtomicLong(Long.MIN_VALUE);
     private volatile boolean working = true;
     private volatile @Nullable TransactionId inFlight;
 
-    private Console(String name, Endpoint endpoint, Recorder recorder, long seed) {
+    private Console(String name, Endpoint endpoint, Recorder recorder, long seed, boolean rush) {
         this.name = name;
         this.endpoint = endpoint;
         this.recorder = recorder;
         this.seeds = new Random(seed);
+        this.rush = rush;
     }
 
     /** Starts a console. It prints a line once it is at work. */
-    public static Process start(String name, Endpoint endpoint, Path folder, long seed) {
-        return ChildJvm.of(Console.class, name, folder.toString(), String.valueOf(seed))
+    public static Process start(String name, Endpoint endpoint, Path folder, long seed, boolean rush) {
+        return ChildJvm.of(Console.class, name, folder.toString(), String.valueOf(seed), String.valueOf(rush))
                 .arguments(endpoint.toArguments())
                 .jvmOptions("-Xmx192m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                .jvmOptions(endpoint.toJvmOptions())
                 .errorsTo(folder.resolve(name + ".log"))
                 .start();
     }
@@ -63,9 +68,10 @@ public final class Console {
             LoggerFactory.getLogger(Console.class).error("{} failed", thread.getName(), error);
             Runtime.getRuntime().halt(1);
         });
-        Endpoint endpoint = Endpoint.fromArguments(List.of(arguments).subList(3, arguments.length));
+        Endpoint endpoint = Endpoint.fromArguments(List.of(arguments).subList(4, arguments.length));
         Recorder recorder = new Recorder(Path.of(arguments[1]), arguments[0]);
-        new Console(arguments[0], endpoint, recorder, Long.parseLong(arguments[2])).run();
+        new Console(arguments[0], endpoint, recorder, Long.parseLong(arguments[2]), Boolean.parseBoolean(arguments[3]))
+                .run();
         System.exit(0);
     }
 
@@ -82,7 +88,8 @@ public final class Console {
         Onlooker onlooker = new Onlooker(main, name + "/w", recorder);
         repeat("onlooker", dice -> look(onlooker, blocks, dice));
         watch(main, onlooker, blocks);
-        repeat("roamer", dice -> roam(new Onlooker(second, name + "/r", recorder), dice));
+        List<Block> kept = rush ? startRush(clerk, second) : List.of();
+        repeat("roamer", dice -> roam(new Onlooker(second, name + "/r", recorder), kept, dice));
         repeat("meddler", dice -> meddle(second, dice));
         System.out.println("at work");
         System.in.readAllBytes();
@@ -92,6 +99,28 @@ public final class Console {
         }
         working = false;
         Waits.join(threads);
+    }
+
+    /** Returns the block of the hot object, which the second connection keeps open while it roams. */
+    private List<Block> startRush(Clerk clerk, Hawser second) {
+        repeat("reviser", dice -> {
+            Job job = dice.nextInt(10) == 0 ? Job.REVISE_AND_SHUFFLE : Job.REVISE_HEADER;
+            rush(clerk, job, dice);
+        });
+        for (int n = 0; n < COUNTERS_IN_A_RUSH; n++) {
+            repeat("counter", dice -> rush(clerk, Job.COUNT_MOVES, dice));
+        }
+        List<Block> hot = List.of(Block.of(0, Waits.patiently(FOR_EVER, () -> second.open(endpoint.shareName(0)))));
+        Clerk roaming = new Clerk(second, name + "/r", hot, recorder);
+        repeat("roaming reviser", dice -> rush(roaming, Job.REVISE_HEADER, dice));
+        return hot;
+    }
+
+    /** A refusal can come at once, and would otherwise flood the record. */
+    private static void rush(Clerk clerk, Job job, Random dice) {
+        if (clerk.run(job, dice.nextLong()) != Result.COMMITTED) {
+            Waits.sleep(20);
+        }
     }
 
     private void repeat(String role, Consumer<Random> round) {
@@ -144,21 +173,24 @@ public final class Console {
         });
     }
 
-    private void roam(Onlooker onlooker, Random dice) {
-        List<Integer> numbers =
-                new ArrayList<>(IntStream.range(0, Step.SHARES).boxed().toList());
+    private void roam(Onlooker onlooker, List<Block> kept, Random dice) {
+        List<Integer> numbers = new ArrayList<>(
+                IntStream.range(kept.size(), Step.SHARES).boxed().toList());
         Collections.shuffle(numbers, dice);
-        List<Block> open = new ArrayList<>();
+        List<Block> open = new ArrayList<>(kept);
         try {
             for (int number : numbers.subList(0, 1 + dice.nextInt(3))) {
                 open.addAll(onlooker.open(endpoint, List.of(number), Occasion.OPENED));
-                Waits.sleep(dice.nextInt(200));
-                onlooker.lookAtLatest(open);
+                // An open ends a shortcut, and a new one needs time to form.
+                for (int looks = rush ? 1 + dice.nextInt(12) : 1; looks > 0; looks--) {
+                    Waits.sleep(dice.nextInt(200));
+                    onlooker.lookAtLatest(open);
+                }
             }
         } catch (UnavailableException e) {
             Waits.sleep(100);
         }
-        open.forEach(block -> block.share().close());
+        open.subList(kept.size(), open.size()).forEach(block -> block.share().close());
     }
 
     private void meddle(Hawser hawser, Random dice) {

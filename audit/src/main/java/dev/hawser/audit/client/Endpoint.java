@@ -17,16 +17,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix starts the names of this run's shares
  * @param proxied whether the addresses are proxies, which a client must not go around
+ * @param hostsFile where a client process looks up the servers' names, if not where the system does
  */
 public record Endpoint(
         String addresses,
         String prefix,
         boolean proxied,
         @Nullable Path trust,
-        @Nullable Path tokenFile) {
+        @Nullable Path tokenFile,
+        @Nullable Path hostsFile) {
+
+    public Endpoint(String addresses, String prefix, @Nullable Path trust, @Nullable Path tokenFile) {
+        this(addresses, prefix, false, trust, tokenFile, null);
+    }
+
+    public Endpoint resolvedBy(Path hosts) {
+        return new Endpoint(addresses, prefix, proxied, trust, tokenFile, hosts);
+    }
 
     public Endpoint only(String others) {
-        return new Endpoint(others, prefix, true, trust, tokenFile);
+        return new Endpoint(others, prefix, true, trust, tokenFile, hostsFile);
     }
 
     public HawserBuilder builder() {
@@ -49,6 +59,10 @@ public record Endpoint(
         return IntStream.range(0, Step.SHARES).mapToObj(this::shareName).toList();
     }
 
+    List<String> toJvmOptions() {
+        return hostsFile == null ? List.of() : List.of("-Djdk.net.hosts.file=" + hostsFile);
+    }
+
     List<String> toArguments() {
         return List.of(
                 addresses,
@@ -64,7 +78,8 @@ public record Endpoint(
                 arguments.get(1),
                 Boolean.parseBoolean(arguments.get(2)),
                 arguments.get(3).isEmpty() ? null : Path.of(arguments.get(3)),
-                arguments.get(4).isEmpty() ? null : Path.of(arguments.get(4)));
+                arguments.get(4).isEmpty() ? null : Path.of(arguments.get(4)),
+                null);
     }
 
     private static String readToken(Path file) {

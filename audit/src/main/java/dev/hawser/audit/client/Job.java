@@ -149,6 +149,23 @@ enum Job {
         }
     },
 
+    /** Takes the hot object's turn into other shares, and so into other groups. */
+    REVISE_AND_SHUFFLE(0) {
+        @Override
+        void run(Calls calls, List<Block> blocks, Random dice) {
+            REVISE_HEADER.run(calls, blocks, dice);
+            SHUFFLE.run(calls, blocks, dice);
+        }
+    },
+
+    /** Conflicts with no other of its kind, and so keeps many commits across groups in flight at once. */
+    COUNT_MOVES(0) {
+        @Override
+        void run(Calls calls, List<Block> blocks, Random dice) {
+            blocks.subList(0, 2 + dice.nextInt(2)).forEach(block -> calls.add(block, Step.TALLY, 1));
+        }
+    },
+
     STOCK(0) {
         @Override
         void run(Calls calls, List<Block> blocks, Random dice) {

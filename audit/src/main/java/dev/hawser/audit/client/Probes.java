@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Single requests at the edge of a documented limit or right, made while the cluster is healthy. */
 public final class Probes {
@@ -85,6 +87,12 @@ public final class Probes {
                         map.put(tx, "part" + n, new byte[1000 * KB]);
                     }
                 }));
+        IntFunction<String> readThenPut = reads -> commit(hawser, tx -> {
+            IntStream.range(0, reads).forEach(n -> map.get(tx, "absent" + n));
+            map.put(tx, "fits", new byte[1]);
+        });
+        limit("a commit of 249,000 reads", COMMITTED, () -> readThenPut.apply(249_000));
+        limit("a commit of 250,001 reads", REJECTED, () -> readThenPut.apply(250_001));
         limit("what was rejected left nothing", "2", () -> latest(hawser, map::size));
     }
 

@@ -27,15 +27,17 @@ public final class Consoles implements AutoCloseable {
     private final Path folder;
     private final Diary diary;
     private final Random dice;
+    private final boolean rush;
     private final List<Running> running = new CopyOnWriteArrayList<>();
     private int started;
 
     /** {@code endpoints} gives each process, by name, its way to the cluster. */
-    public Consoles(Function<String, Endpoint> endpoints, Path folder, Diary diary, Random dice) {
+    public Consoles(Function<String, Endpoint> endpoints, Path folder, Diary diary, Random dice, boolean rush) {
         this.endpoints = endpoints;
         this.folder = folder;
         this.diary = diary;
         this.dice = dice;
+        this.rush = rush;
     }
 
     /** Starts processes, and waits until they are at work. */
@@ -81,6 +83,22 @@ public final class Consoles implements AutoCloseable {
         network.heal(servers, List.of(victim));
     }
 
+    /**
+     * Holds up one link after another of all the processes, mostly for less than it takes them to give a link up. Frames
+     * from two gateways then overtake each other. This excuses no failure.
+     */
+    public void stutter(Network network, List<String> servers) {
+        diary.say("links stutter");
+        List<String> clients = running.stream().map(Running::name).toList();
+        for (int n = 0; n < 25; n++) {
+            List<String> server = List.of(servers.get(dice.nextInt(servers.size())));
+            network.cutOneWay(server, clients);
+            Waits.sleep(dice.nextInt(10) == 0 ? 400 + dice.nextInt(800) : 20 + dice.nextInt(200));
+            network.heal(server, clients);
+            Waits.sleep(dice.nextInt(300));
+        }
+    }
+
     /** Waits until each process has seen a commit that it began from now on, or the patience ends. Then stops them. */
     public void recoverAndStop(Duration patience) {
         long fromNanos = System.nanoTime();
@@ -114,7 +132,7 @@ public final class Consoles implements AutoCloseable {
 
     private Running startOne() {
         String name = "c" + started++;
-        return new Running(name, Console.start(name, endpoints.apply(name), folder, dice.nextLong()));
+        return new Running(name, Console.start(name, endpoints.apply(name), folder, dice.nextLong(), rush));
     }
 
     private static boolean isAtWork(Running console) {

@@ -10,9 +10,12 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Loopback proxies between named nodes. A cut holds back the bytes that go one way, as a dead cable does, and they arrive
@@ -21,6 +24,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Network implements AutoCloseable {
     private record Way(String from, String to) {}
 
+    /** The wire format has a client send these bytes, a packet's length, and then the kind of its hello. */
+    private static final String CLIENT_GREETING = "HWC1";
+
+    private static final int KIND_OFFSET = 8;
+    private static final byte SHORTCUT_HELLO = 13;
+
+    private final AtomicLong shortcuts = new AtomicLong();
     private final Set<Way> cut = ConcurrentHashMap.newKeySet();
     private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
 
@@ -31,12 +41,21 @@ public final class Network implements AutoCloseable {
     /** Returns the address at which {@code from} reaches {@code to}, which listens at {@code address}. */
     public String route(String from, String to, String address) {
         String front = FreePorts.nextAddress();
+        routeFrom(front, from, to, address);
+        return front;
+    }
+
+    /** Returns how many shortcuts clients have dialled. Those inside TLS cannot be told. */
+    public long shortcuts() {
+        return shortcuts.get();
+    }
+
+    void routeFrom(String front, String from, String to, String address) {
         try {
             ServerSocket listener = new ServerSocket();
             sockets.add(listener);
             listener.bind(parse(front));
             Waits.inBackground("proxy", () -> accept(listener, new Way(from, to), address));
-            return front;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -85,10 +104,15 @@ public final class Network implements AutoCloseable {
         OutputStream out = sink.getOutputStream();
         Waits.inBackground("pump", () -> {
             byte[] bytes = new byte[32 * 1024];
+            ByteBuffer opening = ByteBuffer.allocate(KIND_OFFSET + 1);
             try {
                 for (int count = in.read(bytes); count >= 0; count = in.read(bytes)) {
                     awaitOpen(way);
                     out.write(bytes, 0, count);
+                    if (opening.hasRemaining()) {
+                        opening.put(bytes, 0, Math.min(count, opening.remaining()));
+                        countIfShortcut(opening.array());
+                    }
                 }
             } catch (IOException e) {
                 // A reset is passed on as any other end is.
@@ -97,6 +121,13 @@ public final class Network implements AutoCloseable {
             drop(source);
             drop(sink);
         });
+    }
+
+    private void countIfShortcut(byte[] opening) {
+        if (opening[KIND_OFFSET] == SHORTCUT_HELLO
+                && new String(opening, StandardCharsets.ISO_8859_1).startsWith(CLIENT_GREETING)) {
+            shortcuts.incrementAndGet();
+        }
     }
 
     private void awaitOpen(Way way) {

@@ -17,9 +17,6 @@ import java.util.function.Consumer;
 
 /** Faults of a local cluster whose servers all have proxies between them. Each ends with the cluster whole. */
 public final class ServerFaults {
-    /** One fewer than the shares, so that two of them have a group in common. */
-    public static final int FIRST_GROUPS = 5;
-
     public enum Kind {
         KILL,
         FREEZE,
@@ -36,7 +33,8 @@ public final class ServerFaults {
         POWER_CUT_AND_OLD_DISK,
         ROLLING_RESTART,
         DRAIN,
-        GROW
+        GROW,
+        TWIN
     }
 
     private final LocalCluster cluster;
@@ -46,11 +44,11 @@ public final class ServerFaults {
     private final Random dice;
     private final List<ServerProcess> servers;
     private final int minority;
-    private int groups = FIRST_GROUPS;
+    private int groups;
 
     public ServerFaults(
             LocalCluster cluster,
-            int replicas,
+            Layout layout,
             Network network,
             Endpoint endpoint,
             Diary diary,
@@ -62,7 +60,8 @@ public final class ServerFaults {
         this.diary = diary;
         this.dice = dice;
         this.servers = new ArrayList<>(cluster.servers());
-        this.minority = replicas / 2;
+        this.minority = layout.replicas() / 2;
+        this.groups = layout.groups();
     }
 
     /** Returns whether the cluster became whole again. */
@@ -83,6 +82,8 @@ public final class ServerFaults {
             case OLD_DISK -> fault(name, () -> forget(name, copyDisk(rest().get(0))));
             case POWER_CUT -> fault(name, this::cutPower);
             case POWER_CUT_AND_OLD_DISK -> fault(name, () -> cutPowerAndRollBack(name));
+            case TWIN ->
+                fault(name, () -> Twin.startBeside(servers.get(0), cluster.folder(), diary, operator.patience()));
             case DRAIN -> diary.during(Condition.PLANNED_CHANGE, name, this::drain);
             case GROW -> diary.during(Condition.PLANNED_CHANGE, name, this::grow);
             case ROLLING_RESTART -> diary.during(Condition.PLANNED_CHANGE, name, this::restartEach);

@@ -68,6 +68,7 @@ public enum Promise {
             "transactions"),
     RECOVERS("Clients resume by themselves", "after the last fault each must commit again", "processes"),
     OPERATIONS("The cluster mends as documented", "after each fault all servers must get ready", "waits"),
+    TWINS("A twin exits, and its original lives", "a server is started from a running one's copied folder", "looks"),
     SURVIVAL("No process ends by itself", "every fault, with small heaps", "looks"),
     LIMITS("Limits are enforced", "requests on either side of them", "requests"),
     RIGHTS("Tokens and rights are enforced", "missing, forged, expired and narrow tokens", "requests");

@@ -6,7 +6,10 @@ import dev.hawser.audit.record.Event.Result;
 import dev.hawser.audit.record.Step;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,6 +20,7 @@ final class Service {
     private static final long DEFAULT_DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long RECONNECT_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long LONG_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int HOT_HANDOFFS_PER_SECOND = 20;
 
     private final History history;
     private final Verdict verdict;
@@ -120,6 +124,7 @@ final class Service {
             }
         }
         verdict.note("Longest time that a share went without a commit: " + gaps);
+        verdict.note("Seconds in which the header passed between connections over 20 times: " + hotSeconds());
         var storm = history.spans(Condition.STORM).stream()
                 .mapToLong(this::commitsOfTarget)
                 .summaryStatistics();
@@ -127,6 +132,25 @@ final class Service {
             verdict.note("Commits of the hot object's writers: " + storm.getSum() + ", each from " + storm.getMin()
                     + " to " + storm.getMax());
         }
+    }
+
+    /** Only then is a key hot, and do clients take shortcuts. */
+    private long hotSeconds() {
+        Map<Long, Integer> handoffs = new HashMap<>();
+        String holder = "";
+        for (Work work : history.commits) {
+            Event.Ran run = work.lastRun();
+            if (run.steps().stream()
+                    .anyMatch(step -> step.writes() && step.key().equals(Step.HEADER))) {
+                if (!work.began.client().equals(holder)) {
+                    handoffs.merge(TimeUnit.NANOSECONDS.toSeconds(run.nanos()), 1, Integer::sum);
+                }
+                holder = work.began.client();
+            }
+        }
+        return handoffs.values().stream()
+                .filter(count -> count > HOT_HANDOFFS_PER_SECOND)
+                .count();
     }
 
     private long longestGapNanos(Event.Span span, int share) {

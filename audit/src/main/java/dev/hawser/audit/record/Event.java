@@ -90,6 +90,7 @@ public sealed interface Event {
         LIMITS,
         RIGHTS,
         OPERATIONS,
+        TWINS,
         SURVIVAL
     }
 }
