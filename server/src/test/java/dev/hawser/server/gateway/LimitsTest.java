@@ -38,7 +38,11 @@ class LimitsTest {
 
         assertThat(scene.processAs("greedy").goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
         assertThat(scene.processAs("modest").closed).isFalse();
-        taken.subList(0, 2).forEach(ScriptedProcess::disconnect);
+        taken.get(0).disconnect();
+        assertThat(scene.processAs("greedy").goodbye())
+                .as("the last quarter begins at six sessions, whoever has them")
+                .isEqualTo(Code.TRY_ELSEWHERE);
+        taken.get(1).disconnect();
         assertThat(scene.processAs("greedy").closed).isFalse();
     }
 
@@ -89,10 +93,9 @@ class LimitsTest {
         var part = new Part(scene.yard.id(), reads, List.of(), List.of());
         process.say(new ToGateway.Submit(new Attempt(scene.newId(0), 1, 0, Scene.START, 0, List.of(part))));
 
-        scene.runMillis(150);
-
+        scene.runMillis(180);
         assertThat(process.reading).isFalse();
-        scene.runMillis(150);
+        scene.runMillis(120);
         assertThat(process.reading).isTrue();
         assertThat(process.closed).isFalse();
     }
