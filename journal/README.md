@@ -11,10 +11,12 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [overload](overload.md) | Where should work wait when there is too much of it, and who is refused? |
 | **Views** | |
 | [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
+| [closed-times](closed-times.md) | Who must wait for an undecided commit? |
 | [client-views](client-views.md) | Which structure lets a process keep old snapshots cheaply? |
 | [cache-misses](cache-misses.md) | How are trees made fast when they do not fit the cache? |
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
 | [turns](turns.md) | What happens to a transaction that loses, and how fast can one object change hands? |
+| [passing-turns](passing-turns.md) | Why would a backlog on neighbouring keys not drain? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
