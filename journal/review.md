@@ -24,6 +24,27 @@ bugs lie just outside that.
 
 Nothing was found in the last voter, the lag, relayed parts, detours, the unlogged no, escrow, the ledger's floors, rejoining, or the second flight of appends.
 
+## A second reading, after the work on speed
+
+It covered the packed copies, closed times for each share, shortcuts, the log's own acknowledgements, rehearsals, twins, and the queues and leases of turns. It found one bug.
+
+6. **Chosen keys could hang every subscriber.** A tail's index stayed a quarter empty on each append, but not when the tail grew: keys that share a chain in the small
+   index can each start one in the larger. 128 deletes, with keys searched out in under a second, filled it, and the next look-up never ended. The hash has no secret, so any
+   writer could choose such keys. A tail that would fill its new index is now folded instead. `TailTest`. Chosen keys can still make one long chain, which costs a read at most one pass over the tail.
+
+What was suspected, and why it holds:
+
+| Suspicion | Why not |
+|---|---|
+| A reader of an old version sees a later change | It skips positions beyond its own length. A slot is released after its link, and its hash bits never change |
+| A reused id gives a commit below a raised time, and stops the group as in bug 1 | A decision is measured against the raised time, which checkpoints keep |
+| An age or an open misses a commit whose time is known but not yet logged | `Latest` waits for the decision itself. The simulation needs 498 seeds to catch the opposite, so `LatestTimesTest` was added |
+| An attempt that went by both sessions is called refused | Only a refusal takes a copy off the count; a shortcut that ends does not. `ShortcutTest` |
+| A shortcut outlives its token, or keeps old rights | It is a session like any other, and is renewed by itself. This had no test: `AccessTest`, `ShortcutTest` |
+| A false `Have` moves a clock | Groups are asked only for times that the gateway's own clock has passed |
+| A restarted server is taken for a twin | That takes an answer from another run, to a question asked after the restarted one greeted |
+| Turns that pass each other deadlock across groups | An older turn waits for a younger one only for the grace, at most 0.4 s |
+
 ## What one commit may cost
 
 We feared for the gateway's lane, and meant to decode large packets in slices. A measurement showed that the group's thread suffers far more, and it also sends the heartbeats. One process

@@ -93,6 +93,7 @@ in later runs, with a closed time for each share.
 | 31. Merging a shortcut's frames trims too much | 1 | divergent reads | not run |
 | 32. An open does not say how far a shortcut has got | 221 | the client's own invariant | not run |
 | 33. A catch-up is applied below the view | 365 | model: replay differs | not run |
+| 34. `Latest` trusts the closed times, which pass an attempt once its time is known | | understated age; also `LatestTimesTest` | 498 |
 
 ### What the survivors taught
 

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** A loop whose time moves only when the test says so. */
-final class ManualLoop implements Loop {
+public final class ManualLoop implements Loop {
     private record Task(long atMicros, long order, Runnable work) {}
 
     private final TreeSet<Task> tasks =
@@ -18,7 +18,7 @@ final class ManualLoop implements Loop {
     private long nowMicros;
     private long posted;
 
-    void runFor(long micros) {
+    public void runFor(long micros) {
         long endMicros = nowMicros + micros;
         while (!tasks.isEmpty() && tasks.first().atMicros <= endMicros) {
             Task task = Objects.requireNonNull(tasks.pollFirst());
