@@ -7,7 +7,7 @@ shift
 json=$(mktemp)
 trap 'rm -f "$json"' EXIT
 for writers in "$@"; do
-  HAWSER_LOSERS=$mode ./hawser bench storm --writers "$writers" --warmup 4s --duration 6s --json "$json" >/dev/null 2>&1
+  HAWSER_LOSERS=$mode ./hawser bench storm --writers "$writers" --warmup 10s --duration 10s --json "$json" >/dev/null 2>&1
   python3 - "$json" "$mode" "$writers" <<'PYTHON'
 import json, sys
 run = json.load(open(sys.argv[1]))
