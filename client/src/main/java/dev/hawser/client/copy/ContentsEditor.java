@@ -15,8 +15,14 @@ public final class ContentsEditor {
     private static final int SHORT_TAIL_BYTES = 2048;
     private static final int GROWTH = 4;
 
-    /** The tail is at most this fraction of the pages, unless it is a short one. */
+    /** The tail is at most this fraction of the pages, unless the share is small. */
     private static final int PAGE_BYTES_PER_TAIL_BYTE = 4;
+
+    /**
+     * A small share that is busy has the same objects changed again and again, and each fold rewrites all its pages. So its
+     * tail may be twice as long as those, up to this size.
+     */
+    private static final int SMALL_SHARE_TAIL_BYTES = 128 << 10;
 
     private final ChangeCursor change = new ChangeCursor();
     private Pages base;
@@ -106,6 +112,7 @@ public final class ContentsEditor {
     }
 
     private int longestTailBytes() {
-        return (int) Math.max(SHORT_TAIL_BYTES, Math.min(Tail.MAX_BYTES, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE));
+        long ifSmall = Math.max(SHORT_TAIL_BYTES, Math.min(SMALL_SHARE_TAIL_BYTES, 2 * base.bytes()));
+        return (int) Math.max(ifSmall, Math.min(Tail.MAX_BYTES, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE));
     }
 }
