@@ -1,6 +1,7 @@
 package dev.hawser.audit.client;
 
 import dev.hawser.Hawser;
+import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.TransactionId;
 import dev.hawser.UnavailableException;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A client process. One connection works and watches. A second opens and closes shares, and resolves the first one's
  * transactions while they are in flight. The process works until its input ends, and it has committed once more.
- * In a rush, both connections also write the hot object without a pause.
+ * In a rush, both connections also write the hot object without a pause, and a third works in a large share.
  */
 public final class Console {
     private static final int WORKERS = 6;
@@ -91,6 +92,9 @@ public final class Console {
         List<Block> kept = rush ? startRush(clerk, second) : List.of();
         repeat("roamer", dice -> roam(new Onlooker(second, name + "/r", recorder), kept, dice));
         repeat("meddler", dice -> meddle(second, dice));
+        if (rush) {
+            runWarehouse();
+        }
         System.out.println("at work");
         System.in.readAllBytes();
         long stopNanos = System.nanoTime();
@@ -114,6 +118,13 @@ public final class Console {
         Clerk roaming = new Clerk(second, name + "/r", hot, recorder);
         repeat("roaming reviser", dice -> rush(roaming, Job.REVISE_HEADER, dice));
         return hot;
+    }
+
+    /** It has a connection of its own, as the watcher must hear only of commits that are in the record. */
+    private void runWarehouse() {
+        Hawser third = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
+        Share share = Waits.patiently(FOR_EVER, () -> third.create(endpoint.prefix() + "warehouse"));
+        repeat("warehouse", new Warehouse(third, share, recorder)::workAndCount);
     }
 
     /** A refusal can come at once, and would otherwise flood the record. */

@@ -29,6 +29,10 @@ public enum Promise {
             "3. No container is in two slots, or in none",
             "containers counted in every snapshot, without the model",
             "snapshots"),
+    LARGE_SHARE(
+            "3. A snapshot of a large share is whole",
+            "up to 20,000 objects must sum up to a checksum, also in held snapshots",
+            "snapshots"),
     FORWARDS("3. A view never goes backwards", "failovers, frozen clients, shares closed and reopened", "looks"),
     OWN_COMMIT("3. A commit in view is in the next snapshot", "a snapshot taken straight after each", "commits"),
     RESOLVES(

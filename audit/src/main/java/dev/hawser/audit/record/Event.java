@@ -91,6 +91,7 @@ public sealed interface Event {
         RIGHTS,
         OPERATIONS,
         TWINS,
+        LARGE_SHARE,
         SURVIVAL
     }
 }

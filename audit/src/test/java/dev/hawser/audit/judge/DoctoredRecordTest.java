@@ -137,7 +137,8 @@ class DoctoredRecordTest {
             case DEADLINE -> story.begin("a", 3, 10, TAKE_C0).end("a", doctored ? 16 : 13, Result.REFUSED);
             case FAILOVER -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.ONE_SERVER_LOST, 2, 5);
             case PLANNED_CHANGE -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.PLANNED_CHANGE, 2, 5);
-            case OPERATIONS, TWINS, SURVIVAL, LIMITS, RIGHTS -> probed(Event.Topic.valueOf(promise.name()), doctored);
+            case OPERATIONS, TWINS, LARGE_SHARE, SURVIVAL, LIMITS, RIGHTS ->
+                probed(Event.Topic.valueOf(promise.name()), doctored);
         };
     }
 }
