@@ -64,3 +64,9 @@ Separately, the log's thread got sockets of its own. It had been meant to send a
 The *early frame* brought the next holder's view up to date along with the notice, so that its grant carried one commit only. It showed no gain, and is gone.
 
 **The price is about four cores across the three servers while a storm lasts**, and only cores that were idle. A lone writer gets no polling, as nobody waits behind it.
+
+## After the shortcuts
+
+With turns going straight to the leader's server, a grant's frame repeats what the main session has brought since the process last told its view, up to 100 ms of entries.
+The process now tells it on hearing that its turn is near: 1,060 a second against 983, one run each. Keeping the holder's lane awake until the verdict gave 1,107, which
+is within the noise, and was left out. [turns](turns.md) has the final figures.

@@ -3,100 +3,107 @@
 With 400 writers on one object, the peers are fast or fair, never both. Hawser's losers queue at the leader, oldest first, and rerun
 once on a view that is fresh enough to win. This entry compares that with the usual ways, and follows one handoff.
 
-Unless the text says otherwise, times are from an idle virtual machine with 32 cores (AMD EPYC), where an fdatasync took 0.14 ms. **The runs are short**,
-as the tables say, so the JIT compiler is still at work in them. Repeats of one run differ by up to 30%.
+Unless the text says otherwise, times are from idle virtual machines with 32 cores (AMD EPYC). One such machine can be twice as fast as the next, so
+each comparison was made on one. **The runs are short**: 10 s of warm-up, and then what the tables say.
+
+## Against the targets, and PostgreSQL
+
+Three rounds on one machine within eight minutes, with default settings, and PostgreSQL between the second and the third. No run had a violation or an unfinished transaction.
+
+| | Measured | Three runs | Target | Before, on another machine |
+|---|---|---|---|---|
+| `storm`, commits a second | 15 s | 1,027, 959, 983 | above the best peer | 463, 440, 439 |
+| `storm --writers 1` | 8 s | 859, 740, 866 | | 585, 449, 527 |
+| the first as a share of the second | | 120%, 130%, 113% | 80% | 79%, 98%, 83% |
+| Jain's index | | 0.9998, 1.0, 0.9999 | 0.99 | 0.998 |
+| longest wait, in rounds of 400 commits | | 1.4, 1.4, 1.3 | 3 | 1.2, 1.1, 1.3 |
+| attempts per commit | | 2.0 | 2.2 | 2.0 |
+| `schedule`, commits a second | 15 s | 24,380, 26,645, 26,827 | 10,000 | 14,979, 15,949, 15,084 |
+| its p99, ms | | 36, 36, 36 | 100 | 89, 87, 104 |
+| its longest wait, ms | | 66, 143, 108 | | 380, 643, 1,118 |
+| its attempts per commit | | 1.0 | 1.1 | 1.0 |
+
+| 400 writers, on that machine | Commits a second | Jain | Writers with none | Longest wait |
+|---|---|---|---|---|
+| PostgreSQL, backoff, 8 s | 768, 797, 780 | 0.47 to 0.48 | 24 to 35 | the whole run |
+| PostgreSQL, `FOR UPDATE`, 8 s | 381 | 0.91 | 0 | 8.7 s |
+| Hawser | 959 to 1,027 | 0.9998 and more | 0 | 0.6 s |
+
+PostgreSQL pays as we do: `fsync` was on in all three servers, commits waited for one of two standbys, and the disk counted about 1,800 flushes a second.
+Ignite and etcd were not run again. Earlier that day, on a busier machine, their best modes did 225 and 166 beside PostgreSQL's 470.
+
+**The lead over PostgreSQL is a fifth to a third, and is bought with idle cores.** Threads [poll](polling.md) while writers queue, so the servers used 7.7 cores, against 2.4 for one writer. That is also why
+400 writers beat one, for whom nothing polls. On another machine one writer did 1,077, 400 did 1,060 and PostgreSQL 755. Where no core is idle, expect the rate without polling, which was 60% of the rate with it.
 
 ## Three ways, from 1 to 1,000 writers
 
 [`turns/retry-and-backoff.patch`](turns/retry-and-backoff.patch) adds the other two. *Retry* reruns at once. *Backoff* first waits a random
 part of 2 ms, which doubles with each loss up to 1 s, as in the peers' driver. Both get a fresh frame before the rerun: on the
-beat's stale view they would hardly ever win.
+beat's stale view they would hardly ever win. Neither gets polling or shortcuts, as no leader knows that they wait.
 
-![Rate, fairness, attempts and longest wait, against the number of writers](turns/curves.svg)
+![Rate, fairness, attempts, longest wait, handoff and failures on one machine, against the number of writers](turns/curves.svg)
 
 | 400 writers | Commits a second | Jain | Attempts per commit | Gave up at the deadline |
 |---|---|---|---|---|
-| Turns | 134 | 0.999 | 2.0 | 0 |
-| Backoff | 201 | 0.31 | 10.5 | 126 |
-| Retry | 61 | 0.26 | 258 | 208 |
+| Turns | 983 | 0.9999 | 2.0 | 0 |
+| Backoff | 612 | 0.39 | 5.0 | 223 |
+| Retry | 100 | 0.22 | 395 | 288 |
 
-**Trust the fairness and the attempts here, and not the rates.** To save time I ran the three side by side, on 10 cores each and one disk, once, for 4 + 6 s,
-with some other work on the machine. That was a mistake: one writer, for which the three are the same code, got 351, 370 and 529 a second. Straight afterwards, with the
-machine to itself and for 8 + 8 s, the same build of turns gave 518 a second with 400 writers, and 502 with one. Jain's 0.85 at 1,000 writers is from a run
-shorter than one round. To draw them properly, run [`sweep.sh`](turns/sweep.sh) for one mode after another, and then [`plot.py`](turns/plot.py).
+Each point is one run of 10 s with the machine to itself ([`sweep.sh`](turns/sweep.sh), [`plot.py`](turns/plot.py)); those of turns at 1 and 400 are the medians of the table above. Turns ran on one machine and the
+other two on a second. With one writer the three are the same code, and their 784 to 936 show the noise.
 
-What the curves do show: turns cost two attempts however many write, and nobody gives up. Backoff is the fastest of the three from 10 writers on, but already
-with 10 it starves some to their deadline. Retry's waste grows with the crowd.
+Turns cost two attempts however many write, and nobody gives up. Backoff starves some to their deadline with only 10 writers. Retry's waste grows with the crowd.
+Turns fall to 706 a second with 1,000 writers, probably because each commit is also sent to all of them.
 
-## Against v0.1.0
+### Across a real network
 
-Old and new ran alternately, three times each. The new `storm` and `moves` figures are from before a holder's batch could overtake the one in flight.
+![The same on separate machines](turns/across-machines.svg)
 
-| | Warm-up + measured | v0.1.0 | New | Target |
-|---|---|---|---|---|
-| `storm --writers 1`, commits a second | 5 + 4 s | 615, 538, 642 | 585, 449, 527 | |
-| `storm`, commits a second | 8 + 8 s | 298, 361, 394 | 463, 440, 439 | |
-| as a share of one writer's, pair by pair | | 48%, 67%, 61% | 79%, 98%, 83% | 80% |
-| Jain's index | | 0.999, 0.997, 0.998 | 0.998, 0.998, 0.998 | 0.99 |
-| longest wait, in rounds of 400 commits | | 1.3, 1.1, 1.1 | 1.2, 1.1, 1.3 | 3 |
-| attempts per commit | | 2.0 | 2.0 | 2.2 |
-| `moves --writers 1`, p50 to durable, ms | 5 + 4 s | 1.34, 1.96, 1.38 | 1.42, 1.50, 1.39 | 1.9 |
-| p50 of the plain `transact`, ms | | 2.66, 3.70, 2.74 | 1.94, 2.04, 1.93 | |
-| `schedule`, commits a second | 10 + 5 s | 13,958, 17,036, 16,842 | 14,979, 15,949, 15,084 | 10,000 |
-| its p99, ms | | 108, 77, 54 | 89, 87, 104 | 100 |
-| its longest wait, ms | | 315, 335, 133 | 380, 643, 1,118 | |
-| its attempts per commit | | 1.0 | 1.0 | 1.1 |
-
-The 80% is borderline. The medians give 84%, but part of that is a lower figure for one writer, which three runs cannot tell from noise.
-Against the old median for one writer it is 72%. `schedule` is no better than it was: one run of three misses the p99, and its longest waits are worse,
-for a reason that I have not found.
-
-## Against PostgreSQL
-
-On the same kind of machine and the same day, `OPTS=-Dseconds=8 peers/run.sh postgres load hot:backoff hot:lock`, once:
-
-| 400 writers | Commits a second | Jain | Writers with none | Longest wait |
-|---|---|---|---|---|
-| PostgreSQL, backoff | 833 | 0.47 | 27 | the whole run |
-| PostgreSQL, `FOR UPDATE` | 382 | 0.91 | 0 | 8.0 s |
-| Hawser | 439 to 463, and later 518 | 0.998 | 0 | 1.2 s |
-
-**The target of beating the best peer's rate is missed.** Backoff is fast because most writers sleep while a few win again and again, with no handoff at all.
-In all these runs even one Hawser writer alone is slower than that, so the cure is a shorter commit, of which replication is 60%, and not another kind of queue.
+These runs are **from before polling and shortcuts**. Turns held 270 to 300 commits a second from 1 to 400 writers, a handoff of 3.7 ms against one writer's cycle of 3.6. Backoff
+was faster there, 390 with 400 writers, by letting a few win again and again: its Jain's index was 0.03. [hot-handoff](hot-handoff.md) follows a handoff across machines.
 
 ## One handoff, against its floor
 
-The floor is one writer's cycle, as a handoff takes the same steps: three round trips and an fsync. I stamped the monotonic clock at eight
-points in all processes. These are medians in µs, from the last quarter of a run of 20 s (one writer) and of 30 s.
+On one machine the floor is the disk: of three replicas that sync at once, the second is done after about 290 µs. I stamped the monotonic clock in all processes.
+These are medians in µs since the last commit was applied, over 6 s. The first column is from another machine of about the same speed, where one writer did 1,052 a second.
 
-| Step | One writer | 400 writers |
-|---|---|---|
-| The leader has applied the batch, until the lane has the verdict or the turn | 142 | 205 |
-| until the frame is written | 28 | 24 |
-| until the process has applied it | 60 | 192 |
-| until the body starts | 62 | 64 |
-| until the attempt is sent | 53 | 195 |
-| until the lane has it | 61 | 117 |
-| until the leader has it | 127 | 132 |
-| until it is replicated and applied | 781 | 888 |
-| Sum | 1,314 | 1,817 |
+| Until | 400 writers, before | 400 writers, now | One writer, now |
+|---|---|---|---|
+| the lane has the turn, or the verdict | 194 | 15 | 90 |
+| the frame is written | 288 | 27 | |
+| the process has applied it | 474 | 165 | 151 |
+| the body starts | 537 | 211 | 206 |
+| the attempt is sent | 665 | 285 | 258 |
+| the lane has it | 819 | 341 | 297 |
+| the leader has it | 1,043 | 364 | 358 |
+| it is replicated and applied | 1,951 | 827 | 853 |
+| of that last step, the disk alone | about 320 | about 370 | about 270 |
 
-I had guessed that the fan-out, 200 MB a second, was in the way. But over half of the gap is in the process, and much of that is the same
-code doing the same work. The 400 writers live in 8 JVMs, so each JVM runs a commit's path an eighth as often, and it stays cold. With `--jvms 1`,
-one run gave 613 commits a second, beside 585 for one writer. Another collector in the drivers gave 423 against 395, which is within the noise.
-Real writers are each in a JVM of their own, and colder still, so the default stays.
+The disk is now over two fifths of a handoff. [polling](polling.md) tells where the rest went. Shortcuts add little on one machine: 1,060 a second with them, and 1,009 without.
+They do spare the leader each winner's next, doomed attempt: the body still runs twice, but is sent once.
 
-Two faults of the leader's were found by reading. Each winner's next transaction loses at once, and that no must be logged. It lingered 2 ms for
-a batch to ride in, but the timer outlived its batch, and 2 ms is also just under a handoff. Either way, a batch with only a no in it could start just
-ahead of the holder's attempt. Now each batch cancels the timer, and such a no waits up to 10 ms. I did not measure these two apart.
-
-Running the next body before the last write is durable would hide most of the 888 µs, but would show a value that may yet be lost.
+Running the next body before the last write is durable would hide the disk, but would show a value that may yet be lost.
 
 ## `schedule` is bound by its watchers
 
-Nothing conflicts in it. Every commit is applied to 400 copies, which took 16 to 20 of the cores, two thirds of the clients' time in
-`LiveShare.apply`. The stores' threads used about a tenth of what the clients' did. Its p99 depends on how warm the JVMs are: 198 ms after 5 s
-of warm-up, and 60 and 104 ms in two runs after 10 s, all before the tree's keys were packed by prefix.
+Nothing conflicts in it. Every commit is applied to 400 copies, and a closed loop speeds up until the threads that do so are saturated. The driver has 16 of them, each for 25 processes.
+
+Its longest waits had grown to 0.6 s and more. I suspected the collector, checkpoints and TCP. In a run with such a wait, no collector paused for 25 ms, and no
+task of a replica, gateway or client took 40 ms. A larger receive buffer and another congestion control changed nothing, though I tried those only after the cure. What did matter was the load on the shared threads, one run of 20 s each:
+
+| | Commits a second | p99, ms | Longest wait, ms |
+|---|---|---|---|
+| 8 threads | 12,350 | 348 | 1,491 |
+| 16 threads | 20,650 | 78 | 614 |
+| *On a second machine, whose host was busy:* 16 threads | 22,562 | 64 | 789 |
+| and tails of 64 KB | 22,415 | 41 | 230 |
+| of 128 KB | 25,477 | 34 | 206 |
+| of 256 KB | 24,028 | 45 | 186 |
+| of 128 KB, and a thread for each process | 23,083 | 34 | 69 |
+
+So a process waited behind the other 24 on a saturated thread. Nothing slows the writers on the other threads down to its pace, so I take it that the slowest thread collects a backlog; I did not catch one in the act.
+Three quarters of those threads' time went to folding a copy's tail into its pages. A tail was at most a quarter of the pages, so this small share was rewritten whole
+many times a second. A small share's tail may now be twice its pages, up to 128 KB. That is also the most memory that it adds to a copy.
 
 ## Quiet groups cost a second round
 

@@ -18,7 +18,7 @@ its segment's number and offset to keep old flushes from coming back. With no sp
 ## Nobody waits for the disk
 
 The library expects `flush()` to block. That would stop heartbeats, and allow one group per fsync and thread. Instead, whatever vouches for a write queues behind
-it. Acknowledgements are then sent by the log's own thread, which saves a handoff in every round. Beats and their answers vouch for nothing, so they do not queue.
+it. Acknowledgements are then sent by the log's own thread, over sockets of its own, which saves a handoff in every round. (At first it had none, and the saving was only on paper: see [polling](polling.md).) Beats and their answers vouch for nothing, so they do not queue.
 
 ## Torn or damaged?
 

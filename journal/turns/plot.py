@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws curves.svg from curves.csv, which sweep.sh writes. Needs only Python."""
+"""Draws NAME.svg from each NAME.csv, such as sweep.sh writes. Needs only Python."""
 import csv
 import math
 import pathlib
@@ -8,10 +8,12 @@ HERE = pathlib.Path(__file__).parent
 MODES = {"turns": "#1b6ca8", "backoff": "#d98200", "retry": "#b3261e"}
 # The column, its title, the marks on its axis, and whether that is logarithmic.
 PANELS = [
-    ("commitsPerSecond", "Commits a second", [0, 200, 400, 600, 800, 1000], False),
+    ("commitsPerSecond", "Commits a second", [0, 250, 500, 750, 1000, 1250], False),
     ("jain", "Jain's index (1 is fair)", [0, 0.25, 0.5, 0.75, 1], False),
     ("attemptsPerCommit", "Attempts per commit", [1, 10, 100, 1000], True),
     ("maxWaitMs", "Longest wait, ms (10,000 is the deadline)", [1, 10, 100, 1000, 10000], True),
+    ("handoffMs", "Handoff, ms (dashed: one writer's cycle)", [0.5, 1, 2, 5, 10, 20], True),
+    ("unfinished", "Gave up at the deadline", [0, 500, 1000, 1500], False),
 ]
 WRITERS = [1, 10, 100, 1000]
 WIDTH, HEIGHT = 330, 190
@@ -39,6 +41,9 @@ def panel(rows, column, title, marks, logarithmic):
     for writers in WRITERS:
         yield text(x(writers), HEIGHT + 16, f"{writers:,}")
     yield text(WIDTH / 2, HEIGHT + 32, "writers")
+    if column == "handoffMs":
+        alone = next(row[column] for row in rows if row["mode"] == "turns" and row["writers"] == "1")
+        yield f'<path d="M0 {y(alone):.0f}H{WIDTH}" stroke="#333" stroke-dasharray="4 4"/>'
     for mode, colour in MODES.items():
         points = [(x(int(row["writers"])), y(float(row[column]))) for row in rows if row["mode"] == mode]
         line = " ".join(f"{px:.1f},{py:.1f}" for px, py in sorted(points))
@@ -46,16 +51,20 @@ def panel(rows, column, title, marks, logarithmic):
         yield from (f'<circle cx="{px:.1f}" cy="{py:.1f}" r="3" fill="{colour}"/>' for px, py in points)
 
 
-def main():
-    with open(HERE / "curves.csv") as data:
+def draw(table):
+    with open(table) as data:
         rows = list(csv.DictReader(data))
-    svg = ['<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 840 590" font-family="sans-serif" font-size="13">',
-           '<rect width="840" height="590" fill="white"/>']
+    for row in rows:
+        row["jain"] = row["jain"] or 1
+        row["handoffMs"] = 1000 / float(row["commitsPerSecond"])
+    svg = ['<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 840 865" font-family="sans-serif" font-size="13">',
+           '<rect width="840" height="865" fill="white"/>']
     svg += [text(330 + 90 * i, 20, f"&#9679; {mode}", colour=colour) for i, (mode, colour) in enumerate(MODES.items())]
     for i, spec in enumerate(PANELS):
         svg += [f'<g transform="translate({60 + 410 * (i % 2)},{65 + 275 * (i // 2)})">', *panel(rows, *spec), "</g>"]
-    (HERE / "curves.svg").write_text("\n".join(svg) + "\n</svg>\n")
+    table.with_suffix(".svg").write_text("\n".join(svg) + "\n</svg>\n")
 
 
 if __name__ == "__main__":
-    main()
+    for path in HERE.glob("*.csv"):
+        draw(path)
