@@ -13,10 +13,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the checkpoint that a leader offers. It asks for more only as pieces reach the disk, and no faster than a quarter of the pace at which checkpoints are written, as they share the leader's network with its commits. */
+/**
+ * Fetches the checkpoint that a leader offers. It asks for more only as pieces reach the disk, and no faster than a quarter
+ * of the pace at which checkpoints are written, as they share the leader's network with its commits.
+ *
+ * <p>If the leader replaces the checkpoint before it has arrived, it would do so again and again. The next transfer is
+ * therefore <i>hurried</i>: it has no pace, and more pieces on their way.
+ */
 final class CheckpointReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointReceiver.class);
     private static final int WINDOW_PIECES = 2;
+    private static final int HURRIED_WINDOW_PIECES = 8;
     private static final int PACE_DIVISOR = 4;
 
     /** A large checkpoint comes faster, or the leader would have to replace it before it had arrived. */
@@ -35,6 +42,7 @@ final class CheckpointReceiver {
         final int source;
         final long index;
         final long sizeBytes;
+        final boolean hurried;
         final Download download;
         final Set<Long> awaitedOffsets = new TreeSet<>();
         long nextOffset;
@@ -44,7 +52,8 @@ final class CheckpointReceiver {
         boolean resting;
         int retries;
 
-        Transfer(int source, Message.Offer offer, Download download) {
+        Transfer(int source, Message.Offer offer, boolean hurried, Download download) {
+            this.hurried = hurried;
             this.source = source;
             this.index = offer.last().index();
             this.sizeBytes = offer.sizeBytes();
@@ -76,7 +85,9 @@ final class CheckpointReceiver {
                 context.group,
                 offer.sizeBytes(),
                 leader);
-        transfer = new Transfer(leader, offer, files.download(offer.last().index()));
+        boolean overtaken = transfer != null && transfer.source == leader;
+        transfer = new Transfer(
+                leader, offer, overtaken, files.download(offer.last().index()));
         advance(transfer);
     }
 
@@ -119,9 +130,10 @@ final class CheckpointReceiver {
     private void advance(Transfer current) {
         current.progressAtMicros = context.awakeMicros();
         current.retries = 0;
+        int windowPieces = current.hurried ? HURRIED_WINDOW_PIECES : WINDOW_PIECES;
         while (current.nextOffset < current.sizeBytes
-                && current.awaitedOffsets.size() + current.piecesBeingWritten < WINDOW_PIECES) {
-            if (!takeTurnToFetch(current)) {
+                && current.awaitedOffsets.size() + current.piecesBeingWritten < windowPieces) {
+            if (!current.hurried && !takeTurnToFetch(current)) {
                 return;
             }
             current.awaitedOffsets.add(current.nextOffset);
