@@ -26,17 +26,20 @@ Nothing was found in the last voter, the lag, relayed parts, detours, the unlogg
 
 ## A second reading, after the work on speed
 
-It covered the packed copies, closed times for each share, shortcuts, the log's own acknowledgements, rehearsals, twins, and the queues and leases of turns. It found one bug.
+It covered the packed copies, closed times for each share, shortcuts, the log's own acknowledgements, rehearsals, twins, and the queues and leases of turns. Reading found one bug, and a sweep of fresh seeds another.
 
 6. **Chosen keys could hang every subscriber.** A tail's index stayed a quarter empty on each append, but not when the tail grew: keys that share a chain in the small
    index can each start one in the larger. 128 deletes, with keys searched out in under a second, filled it, and the next look-up never ended. The hash has no secret, so any
    writer could choose such keys. A tail that would fill its new index is now folded instead. `TailTest`. Chosen keys can still make one long chain, which costs a read at most one pass over the tail.
+7. **A replica could fetch checkpoints for ever.** The reading had passed over the new pace of a fetch as a matter of speed; one seed in 1,500 showed that it is not. With two pieces on their way, the
+   leader replaced its checkpoint before it had arrived, each time, and the group stayed a voter short. A transfer that has been overtaken is now followed by one without a pace and
+   with eight pieces on their way, as all were before. We did not drop the pace, which spares the leader's commits in the usual case. A network too slow even for that still never catches up. `CheckpointingTest`.
 
 What was suspected, and why it holds:
 
 | Suspicion | Why not |
 |---|---|
-| A reader of an old version sees a later change | It skips positions beyond its own length. A slot is released after its link, and its hash bits never change |
+| A reader of an old version sees a later change | It skips positions beyond its own length. A slot is released after its link, and its hash bits never change. Four threads that read, compared and folded old versions beside a writer made 76 million checks without a miss |
 | A reused id gives a commit below a raised time, and stops the group as in bug 1 | A decision is measured against the raised time, which checkpoints keep |
 | An age or an open misses a commit whose time is known but not yet logged | `Latest` waits for the decision itself. The simulation needs 498 seeds to catch the opposite, so `LatestTimesTest` was added |
 | An attempt that went by both sessions is called refused | Only a refusal takes a copy off the count; a shortcut that ends does not. `ShortcutTest` |

@@ -91,6 +91,22 @@ class CheckpointingTest {
     }
 
     @Test
+    void aCheckpointThatIsReplacedFasterThanThePaceAllowsArrivesAllTheSame() {
+        var slow = new ReplicationSettings(100_000, 450_000, 8 << 10, 512, 16 << 10, 100, 40 << 10);
+        var cluster = new Cluster(1, 3, 3, 1, slow).start();
+        cluster.commit(500);
+        cluster.runMillis(2_000);
+        cluster.node(3).restartWith(new MemoryDisk());
+
+        for (int round = 0; round < 40 && cluster.node(3).ledger().installs() == 0; round++) {
+            cluster.commit(0, 50, 500);
+            cluster.runMillis(10);
+        }
+
+        assertThat(cluster.node(3).ledger().installs()).isPositive();
+    }
+
+    @Test
     void aLeaderWhoseCheckpointHasRottedWritesAnotherForItsFollower() {
         var cluster = Cluster.of(3);
         cluster.commit(500);
