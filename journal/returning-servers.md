@@ -46,6 +46,8 @@ We did not build a fixed budget of chases: one large enough for a stalled link b
 the rest, took its rounds from 3 ms to 45, which set off the second cause. The gateway's sessions had all left.
 
 Now a replica keeps a 128th of the heap (80 MB of 10 GB, about 45 s at full load), and the gateway resumed within a second. If it is further behind it drops the shares that no session holds.
+At first nothing but newer steps pushed that tail out, so a group that fell quiet kept it for ever, and `EndlessDeletesTest` failed. Now all but 8 MB goes once it is older than the
+retention of deletes. That is 60 s by default, which is more than a full tail covers at full load.
 A busy group gives out copies at 32 MB/s in chunks of 128 KB, a hub that catches up has 1 MB on its way and not 8, and a checkpoint is fetched at 32 MB/s with 1 MB on its way and not 4 (none of these runs fetched one).
 Serving copies from followers would spare the leader's thread, but not its machine's network, as every store leads something. It is not built.
 

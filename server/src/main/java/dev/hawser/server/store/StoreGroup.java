@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreGroup {
     private static final int REPORT_LIMIT = 10;
     private static final long NOTICEABLE_DOUBT_MICROS = Micros.ofMillis(500);
+    private static final long TRIM_PERIOD_MICROS = Micros.ofSeconds(1);
 
     private final GroupContext context;
     private final long bornAfter;
@@ -38,6 +39,7 @@ public final class StoreGroup {
     private @Nullable Replica replica;
     private @Nullable Leader leader;
     private @Nullable Timer aging;
+    private @Nullable Timer trimming;
     private long commits;
     private long denials;
 
@@ -74,6 +76,7 @@ public final class StoreGroup {
                 .every(
                         gauge.periodMicros(),
                         () -> context.sendToGroup(context.group(), gauge.sample(context.nowMicros(), state.settled())));
+        trimming = context.loop().every(TRIM_PERIOD_MICROS, this::trimTail);
     }
 
     public GroupReport report() {
@@ -104,7 +107,15 @@ public final class StoreGroup {
         if (aging != null) {
             aging.cancel();
         }
+        if (trimming != null) {
+            trimming.cancel();
+        }
         context.courier().close(Mailbox.Kind.GROUP, context.group());
+    }
+
+    /** The tail holds deleted keys and their last values, so it goes by the retention of deletes. */
+    private void trimTail() {
+        tail.dropAddedBefore(context.nowMicros() - context.settings().deleteRetentionMicros());
     }
 
     private void stopLeading() {
@@ -132,7 +143,7 @@ public final class StoreGroup {
             invariant(batch.clock() == Batch.clockOf(command), "the batch at index %s is not the one proposed", index);
             Applier.Result result = Applier.apply(state, index, batch);
             context.clock().witness(state.last());
-            tail.add(result.step());
+            tail.add(result.step(), context.nowMicros());
             count(batch, result);
             if (leader != null) {
                 leader.onApplied(result);

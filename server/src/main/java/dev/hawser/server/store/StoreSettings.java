@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param deleteRetentionMicros how long deletes are remembered, and so how old a snapshot may be that reads an absence
  * @param parkAfterMicros how long an undecided attempt may hold back views
  * @param hotGapMicros how closely handoffs must follow each other for a key to count as hot
- * @param feedTailBytes how much of its feed a replica keeps for hubs that have fallen behind
+ * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  */
 public record StoreSettings(

@@ -11,8 +11,11 @@ public final class FeedTail {
     private static final int STEP_OVERHEAD_BYTES = 128;
     private static final long HOLD_BYTES = 12;
 
-    /** A step, and how many bytes the feed had carried before it. */
-    record Kept(FeedStep step, long offset) {}
+    /** This much stays however old it is, so that a quiet group's hubs can resume after any absence. */
+    private static final int AGELESS_BYTES = 8 << 20;
+
+    /** A step, how many bytes the feed had carried before it, and when it was added. */
+    record Kept(FeedStep step, long offset, long addedAtMicros) {}
 
     private final int limitBytes;
     private final NavigableMap<Long, Kept> byPreviousIndex = new TreeMap<>();
@@ -26,17 +29,23 @@ public final class FeedTail {
      * Keeps the step, unless it is too large to send. Appends and places in lists make entries many times their own
      * size. Hubs then find a gap in the feed, and copy their shares afresh.
      */
-    public void add(FeedStep step) {
+    public void add(FeedStep step, long nowMicros) {
         if (step.entries().length > FeedStep.MAX_BYTES) {
             clear();
             return;
         }
-        byPreviousIndex.put(step.previousIndex(), new Kept(step, endOffset));
+        byPreviousIndex.put(step.previousIndex(), new Kept(step, endOffset, nowMicros));
         endOffset += step.entries().length
                 + STEP_OVERHEAD_BYTES
                 + HOLD_BYTES * step.closed().heldCount();
-        // The oldest step is not counted, so one huge commit does not push hubs off the tail.
-        while (bytesAfter(byPreviousIndex.firstEntry().getValue().step().index()) > limitBytes) {
+        while (exceeds(limitBytes)) {
+            byPreviousIndex.pollFirstEntry();
+        }
+    }
+
+    /** Lets go of old steps, or a group that has fallen quiet would keep a whole burst of writes for ever. */
+    public void dropAddedBefore(long micros) {
+        while (exceeds(AGELESS_BYTES) && oldest().addedAtMicros() < micros) {
             byPreviousIndex.pollFirstEntry();
         }
     }
@@ -55,5 +64,14 @@ public final class FeedTail {
     long bytesAfter(long index) {
         Map.Entry<Long, Kept> first = byPreviousIndex.ceilingEntry(index);
         return first == null ? 0 : endOffset - first.getValue().offset();
+    }
+
+    /** The oldest step is not counted, so one huge commit does not push hubs off the tail. */
+    private boolean exceeds(int bytes) {
+        return !byPreviousIndex.isEmpty() && bytesAfter(oldest().step().index()) > bytes;
+    }
+
+    private Kept oldest() {
+        return byPreviousIndex.firstEntry().getValue();
     }
 }

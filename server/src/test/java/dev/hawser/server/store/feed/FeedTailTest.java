@@ -3,6 +3,7 @@ package dev.hawser.server.store.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLink;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.store.state.FeedStep;
@@ -28,7 +29,21 @@ class FeedTailTest {
         assertThat(tail.after(3)).isNotNull();
     }
 
+    @Test
+    void ofALargeTailOnlyTheLastFewMegabytesOutliveTheirAge() {
+        var large = new FeedTail(64 << 20);
+        for (long second = 1; second <= 30; second++) {
+            large.add(new FeedStep(second, second + 1, ClosedTimes.NONE, new byte[1 << 20]), Micros.ofSeconds(second));
+        }
+
+        large.dropAddedBefore(Micros.ofSeconds(5));
+        assertThat(large.bytesAfter(0) >> 20).as("megabytes that are young").isEqualTo(26);
+
+        large.dropAddedBefore(Micros.ofSeconds(1_000));
+        assertThat(large.bytesAfter(0) >> 20).as("megabytes that stay").isEqualTo(8);
+    }
+
     private void add(long previousIndex, int bytes) {
-        tail.add(new FeedStep(previousIndex, previousIndex + 1, ClosedTimes.NONE, new byte[bytes]));
+        tail.add(new FeedStep(previousIndex, previousIndex + 1, ClosedTimes.NONE, new byte[bytes]), 0);
     }
 }
