@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** Follows one watcher's calls. */
 final class Watchers {
-    /** A commit that was parked enters the log at a new time, seconds after its own. */
+    /** A commit that was parked enters the log at a new time, seconds after it was sent. */
     private static final long PARKED_MICROS = 1_000_000;
 
     private final History history;
@@ -91,7 +91,7 @@ final class Watchers {
         Work work = history.works.get(commit.id());
         boolean right = work != null
                 && work.committed()
-                && (work.time() == commit.time() || commit.time() - work.time() > PARKED_MICROS)
+                && (work.time() == commit.time() || wasParkedUntil(commit.time(), work))
                 && commit.time() <= call.view().time()
                 && told.add(commit.id());
         if (work != null && right) {
@@ -106,6 +106,22 @@ final class Watchers {
                 right,
                 () -> call.view().client() + " at " + call.view().time() + " was told of " + commit + ", which is "
                         + work);
+    }
+
+    /**
+     * The commit's own time is usually seconds earlier too. It is not if a group voted only on its return from an outage,
+     * and then some snapshot must have shown a doubt meanwhile, in a share that the commit writes.
+     */
+    private boolean wasParkedUntil(long time, Work work) {
+        if (time - work.time() > PARKED_MICROS) {
+            return true;
+        }
+        long sentAfter = work.lastRun().snapshotTime();
+        return time > work.time()
+                && time - sentAfter > PARKED_MICROS
+                && history.views.stream()
+                        .filter(view -> view.time() > sentAfter && view.time() < time)
+                        .anyMatch(view -> view.doubted().stream().anyMatch(work::writesIn));
     }
 
     private void checkKeys(Event.Viewed before, Event.Delivered call) {

@@ -62,6 +62,13 @@ class DoctoredRecordTest {
     }
 
     @Test
+    void aWatcherMayBeToldASlightlyLaterTimeOnlyOfACommitThatWasInDoubt() {
+        assertThat(toldLate(Set.of(0)).judge().broken()).isEmpty();
+        assertThat(toldLate(Set.of(1)).judge().broken()).containsExactly(Promise.WATCHED_COMMITS);
+        assertThat(toldLate(Set.of()).judge().broken()).containsExactly(Promise.WATCHED_COMMITS);
+    }
+
+    @Test
     void aProcessThatKnowsItIsCutOffMayNotSayUnknown() {
         Story story = new Story()
                 .span(Condition.CLIENT_CUT_OFF, 2, 5)
@@ -74,6 +81,29 @@ class DoctoredRecordTest {
     /** Takes C0 out of its slot from second 3 to 3.5, at time 20. */
     private static Story taken() {
         return new Story().commit("a", 3, 10, 20, READ_C0, TAKE_C0);
+    }
+
+    /** A commit in share 0 takes 5 s of cluster time, and a watcher is told of it under a time just after its own. */
+    private static Story toldLate(Set<Integer> doubtedMeanwhile) {
+        long toldTime = 5_000_010;
+        return new Story()
+                .commit("a", 3, 10, 5_000_000, READ_C0, TAKE_C0)
+                .add(new Event.Viewed(
+                        "c1/w",
+                        Occasion.LATEST,
+                        nanos(3),
+                        nanos(3),
+                        0,
+                        3_000_000,
+                        Set.of(),
+                        doubtedMeanwhile,
+                        List.of()))
+                .add(new Event.Delivered(Story.view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
+                .add(new Event.Delivered(
+                        Story.view(Occasion.WATCHED, 9, 0, toldTime),
+                        false,
+                        List.of(new Event.Told("a", toldTime)),
+                        Set.of("0/s0")));
     }
 
     private static Story tried(Result result) {

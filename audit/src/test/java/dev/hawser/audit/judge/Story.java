@@ -68,7 +68,7 @@ final class Story {
     }
 
     Verdict judge() {
-        return Judge.judge(Stream.concat(events.stream(), Stream.of(view(Occasion.FINAL, 99, 99, 99)))
+        return Judge.judge(Stream.concat(events.stream(), Stream.of(view(Occasion.FINAL, 99, 99, 99_000_000)))
                 .toList());
     }
 }
