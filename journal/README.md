@@ -44,4 +44,5 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [review](review.md) | What did reading find that the simulation did not? |
 | [torture](torture.md) | What did faults against real processes find? |
 | [audit](audit.md) | How can the promises be checked without knowing the implementation? |
+| [cut-off-gateways](cut-off-gateways.md) | How does a gateway tell a lost group from being cut off itself? |
 | [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |

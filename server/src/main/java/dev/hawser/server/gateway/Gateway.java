@@ -8,7 +8,6 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Counts;
-import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.sessions.Lane;
 import dev.hawser.server.gateway.sessions.Reception;
 import dev.hawser.server.peers.ClusterClock;
@@ -79,7 +78,7 @@ public final class Gateway {
     private GatewayReport reportOnHub() {
         Hub.Holdings holdings = hub.holdings();
         List<Integer> unreachable = holdings.groupsInUse().stream()
-                .filter(Routes::isUnreachable)
+                .filter(GroupProgress::isUnreachable)
                 .map(GroupProgress::group)
                 .toList();
         return new GatewayReport(

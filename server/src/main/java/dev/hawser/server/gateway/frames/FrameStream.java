@@ -120,7 +120,7 @@ public final class FrameStream {
         }
         return open.unreachableGroup() == null
                 ? List.of()
-                : open.idsOf(share -> Routes.isUnreachable(share.tap().progress()));
+                : open.idsOf(share -> share.tap().progress().isUnreachable());
     }
 
     public long lagMicros() {

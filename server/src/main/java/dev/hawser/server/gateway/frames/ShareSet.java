@@ -133,6 +133,9 @@ final class ShareSet {
 
     @Nullable
     GroupProgress unreachableGroup() {
-        return Arrays.stream(groups()).filter(Routes::isUnreachable).findFirst().orElse(null);
+        return Arrays.stream(groups())
+                .filter(GroupProgress::isUnreachable)
+                .findFirst()
+                .orElse(null);
     }
 }

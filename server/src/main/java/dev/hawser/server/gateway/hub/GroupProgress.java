@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ClosedTimes;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,6 +16,9 @@ public final class GroupProgress {
 
     private static final int ANSWERS_KEPT = 64;
 
+    /** An ordinary failover is over by then, so until then requests wait rather than fail. */
+    static final long UNREACHABLE_MICROS = Micros.ofSeconds(2);
+
     private static final int BUSY_FEEDS = 16;
     private static final long BUSY_GAP_MICROS = 8_000;
 
@@ -25,6 +29,7 @@ public final class GroupProgress {
     final AtomicBoolean roundRequested = new AtomicBoolean();
     private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
+    private volatile boolean blamed;
     private long fedAtMicros;
     private int fullFeedsInARow;
 
@@ -73,6 +78,11 @@ public final class GroupProgress {
      */
     public long silenceMicros() {
         return silentTicks.get() * Hub.TICK_MICROS;
+    }
+
+    /** Tells whether what needs the group is refused, rather than kept waiting. */
+    public boolean isUnreachable() {
+        return blamed && silenceMicros() > UNREACHABLE_MICROS;
     }
 
     /** Notes an answer from the group's leader, which shows that the way is open in both directions. */
@@ -131,5 +141,10 @@ public final class GroupProgress {
 
     void tick() {
         silentTicks.incrementAndGet();
+    }
+
+    /** Gives the group up if it has been silent for too long, unless the fault may yet prove to be this gateway's. */
+    void judge(boolean gatewayIsSuspect) {
+        blamed = silenceMicros() > UNREACHABLE_MICROS && (blamed || !gatewayIsSuspect);
     }
 }

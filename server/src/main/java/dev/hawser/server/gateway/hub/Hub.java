@@ -37,6 +37,9 @@ public final class Hub {
     /** A process must notice within two seconds that it is behind a gateway that is cut off. */
     private static final long CUT_OFF_MICROS = Micros.ofMillis(1_500);
 
+    /** With no answer from any group for longer than this, the gateway suspects that it is the one that is cut off. */
+    private static final long SUSPECT_MICROS = Micros.ofMillis(400);
+
     /** Each question costs a group a batch, so those that no session uses are asked less often. */
     private static final int UNUSED_GROUP_TICKS = 3;
 
@@ -182,20 +185,31 @@ public final class Hub {
         for (int number = 1; number <= roster.groupCount(); number++) {
             group(number);
         }
-        boolean anyAnswers = false;
+        long leastSilenceMicros = Long.MAX_VALUE;
         int tailLimitBytes = TailPolicy.limitBytes(settings, countSwollenTails());
         for (FollowedGroup group : groups.values()) {
             group.progress().tick();
-            anyAnswers |= group.progress().silenceMicros() < CUT_OFF_MICROS;
+            leastSilenceMicros = Math.min(leastSilenceMicros, group.progress().silenceMicros());
             group.tick(tailLimitBytes);
             if (group.isInUse() || !inTouch || ticks % UNUSED_GROUP_TICKS == 0) {
                 askLatest(group);
             }
         }
         ticks++;
-        if (!anyAnswers) {
+        judge(leastSilenceMicros);
+    }
+
+    /**
+     * Decides who is at fault for a silence. A cut does not silence all groups at the same instant, and to give up the
+     * first would refuse commits that the next gateway would take. So once all are silent, none is given up until one
+     * answers, or the processes have been sent elsewhere.
+     */
+    private void judge(long leastSilenceMicros) {
+        if (leastSilenceMicros >= CUT_OFF_MICROS) {
             inTouch = false;
         }
+        boolean suspect = leastSilenceMicros > SUSPECT_MICROS && leastSilenceMicros <= GroupProgress.UNREACHABLE_MICROS;
+        groups.values().forEach(group -> group.progress().judge(suspect));
     }
 
     private long countSwollenTails() {

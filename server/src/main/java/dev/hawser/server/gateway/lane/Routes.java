@@ -13,9 +13,6 @@ import dev.hawser.server.peers.ToGroup;
 
 /** A lane's way to the groups' leaders, and what is known of whether they can be reached. */
 public final class Routes {
-    /** An ordinary failover is over by then, so until then requests wait rather than fail. */
-    private static final long UNREACHABLE_MICROS = Micros.ofSeconds(2);
-
     private static final long UNANNOUNCED_MICROS = 4 * Leaders.ANNOUNCE_PERIOD_MICROS;
     private static final long UNANSWERED_MICROS = Micros.ofSeconds(1);
 
@@ -89,11 +86,7 @@ public final class Routes {
     }
 
     public boolean isUnreachable(int group) {
-        return isUnreachable(hub.progress(group));
-    }
-
-    public static boolean isUnreachable(GroupProgress group) {
-        return group.silenceMicros() > UNREACHABLE_MICROS;
+        return hub.progress(group).isUnreachable();
     }
 
     /** Tells whether a time that a process gives cannot have come from this cluster. */
