@@ -48,7 +48,7 @@ proposal then held its closed time back, and the wait for the view stayed near 2
 (`Batcher.logAtOnce`, `Follower.sendAhead`). Doing that for every command would double the packets, so only an attempt
 that others queue behind does.
 
-## Where it stands, and what would reach the target
+## Where that left it
 
 The median handoff is about 7 ms and the mean 8-9, so the queue is stable but runs at 80-90% of its capacity. Each stall
 of a link (there is one of 100-500 ms every few seconds on this network) then takes seconds to work off. **The target of
@@ -56,7 +56,7 @@ of a link (there is one of 100-500 ms every few seconds on this network) then ta
 
 Not built:
 
-- **A direct path for turns.** The holder would get the share's latest entries from the leader's server and send its
+- **A direct path for turns** (built later, in a form that keeps the promise: see below). The holder would get the share's latest entries from the leader's server and send its
   attempt there, on a second connection. That saves the two hops between leader and gateway, about 2.3 ms, and needs no lag.
   The body would run on a snapshot of that share alone, ahead of the process's view, so promise 3 needs new wording or a
   new argument first.
@@ -66,3 +66,35 @@ Not built:
   that is later lost, so we rejected it.
 
 On a network with round trips of 0.2 ms, the same steps should add up to under 3 ms. That is an estimate.
+
+## Second attempt
+
+We then built [closed times by share](closed-times.md), [range placement](placement.md), the [shortcut](shortcut.md), [leases at the leader and passing
+turns](passing-turns.md), [fewer writes for leaders](leaders-writes.md) and [polling](polling.md). Each row is one run of full `peak` with probes, on a new set of
+machines. Times are means in ms, over spells of 20 s. **The machines changed more than the code did**: the rows are in the order run, and the hosts grew busier all the while.
+
+| Code | Servers × cores | A round, all groups | Attempt to applied | Grant to attempt | Header, a second | Its visible p99 |
+|---|---|---|---|---|---|---|
+| As above | 16 × 4 | 2.0-2.7 (medians) | 4.1 (median) | 11.0 (median) | 25 | never |
+| Closed times, placement, leases | 6 × 8, 8 × 6 | 1.7-2.9 | 2.1-2.5 | 5.7-9.2 | 98 | 872 |
+| And the shortcut | 6 × 8, 12 × 4 | 2.0-5.4 | 2.9-3.5 | 3.9-4.7 | 98 | 375 |
+| And `Raise`, polling, fewer writes | 6 × 8, 12 × 4 | probes lost | | | 75 | never |
+| The same | 6 × 7, 9 × 6 | 2.8-8.6 | 5.3-11.2 | 8.3-13.3 | 49 | never |
+
+In the last row we switched polling, the porter and the sparing of acknowledgements off and on within the run, fearing that we had made things worse. With all
+three off it was no better. The guests' own counters showed why: their hosts withheld up to 11% of the processor, and later 44%, where at first it was under 1%.
+A loop in Python ran at anything from 219 to 476 on machines of one kind. So **those three changes have no measured effect across machines**, for better or worse.
+
+**The shortcut took about 2 ms from the grant's side, and gave back nearly 1 on the leader's**, whose server now also runs a hub for all 400 shares and is the
+busiest of all. It is not clear how much of that 1 ms was the slower hosts.
+
+**Wrong guesses.**
+
+- That the kernel's congestion control (BBR, with its pacing) caused the stalls of single links. Switching every socket to CUBIC and back every 20 s showed no difference in two runs. Nor did
+  going back to the kernel's 200 ms before a resend, in one spell.
+- That more, smaller gateways would help. Twelve of 4 cores had fewer stalls than eight of 6, whose links were near their limit, but were 65 to 85% busy, and every hop through them was slower.
+
+**What is left** is four hops, an fsync and the body. When a round trip between idle machines is 1.1 to 1.5 ms the handoff is 7 to 8 ms under this load, and at 1.5 to 1.9 it is
+about 9 or more. It needs to be 6. The next steps that we can see are each worth under a millisecond: a follower that tells the next holder itself, which saves one hop; and a hub on the leader's
+server that keeps tails but no bases, which is a third of a core and much of that server's garbage. **On these machines the target needs a faster network, or a value handed on before it is durable, which we still refuse.**
+On one machine, with the same code and the same 400 writers, the target is met ([performance](../docs/performance.md#one-machine)).
