@@ -33,7 +33,7 @@ It covered the packed copies, closed times for each share, shortcuts, the log's 
    writer could choose such keys. A tail that would fill its new index is now folded instead. `TailTest`. Chosen keys can still make one long chain, which costs a read at most one pass over the tail.
 7. **A replica could fetch checkpoints for ever.** The reading had passed over the new pace of a fetch as a matter of speed; one seed in 1,500 showed that it is not. With two pieces on their way, the
    leader replaced its checkpoint before it had arrived, each time, and the group stayed a voter short. A transfer that has been overtaken is now followed by one without a pace and
-   with eight pieces on their way, as all were before. We did not drop the pace, which spares the leader's commits in the usual case. A network too slow even for that still never catches up. `CheckpointingTest`.
+   with eight pieces on their way, as all were before. We did not drop the pace, which spares the leader's commits in the usual case. A network too slow even for that still never catches up. `CheckpointingTest`. That seed passes now, and so did the next 5,000.
 
 What was suspected, and why it holds:
 
