@@ -86,3 +86,4 @@ Not bounded: the time that range reads take to validate, and that of one pass ov
 | `ConnectionTest`'s hops | Follows a deliberate back-off. The first hop has 4.25 s instead of 2, and gains a lower bound |
 | `InterruptedCommitTest`, `Sighting` | As strict: the old cases run with relays lost, and held messages include relays and detours |
 | `EndlessDeletesTest` | Its first two versions were not kept. As it stands, a disk that never shrinks would gain 200 MB against a slack of 80 |
+| The audit's `Watchers` took a commit for parked only if it was told over a second late | The old one was wrong: a group that votes on its return makes the gap as small as a microsecond. A smaller gap now passes only if the commit was sent over a second before, and a view showed a doubt meanwhile in a share that it writes. The record does not say whose doubt that was |
