@@ -22,7 +22,22 @@ Single short runs on JDK 25. G1 (with a goal of 10 ms) and generational Shenando
 
 G1 does not meet its goal here, and its pauses were the p99 (43 ms) of the run at half the rate. Shenandoah does not pause, but its collector threads take cores that the machine does not have to spare.
 
-Keeping values off the heap was not built. Snapshots share values and need no closing, so only the collector knows when a value is free.
+Values off the heap lost [in a prototype](client-views.md#packed-pages). Packing them into pages took the pointers away, which was what the collector paid for.
+
+### With packed pages
+
+In the drivers, generational Shenandoah now ran chains of mixed collections, as pages live for tens of seconds. One generation on two threads took 0.2 cores for 0.8, and the worst p99 of `peak --scale 0.25` went from 385 to 104 ms,
+though the host also stole less. Servers still keep trees. With the default of eight threads their collectors took up to 6 cores in one second, so the benchmark gives them two. Forbidding the compiler's
+uncommon traps (`-XX:PerMethodTrapLimit=0`) gained nothing.
+
+The servers' collector, with `peak --scale 0.1` on 16 cores, one run of 12 s each. The other 16 were busy, and the last two runs were slow throughout, so they may have been disturbed.
+
+| | Durable p50 | Confirmed p99, not hot | Worst visible p99 | Servers' cores |
+|---|---|---|---|---|
+| Generational Shenandoah | 2.3 ms | 13 ms | 30 ms | 7.2 |
+| G1, with a goal of 10 ms | 2.4 ms | 25 ms | 37 ms | 6.5 |
+| ZGC, without huge pages | 14 ms | 233 ms | infinite | 7.0 |
+| Shenandoah, one generation | 15 ms | 170 ms | 7,111 ms | 6.5 |
 
 ## The choice
 

@@ -39,8 +39,16 @@ seconds after 20 of warm-up, timed by the wall clock with collector pauses inclu
   every gateway that holds the share, so it does not shrink as gateways are added. It runs in slices of 128 changes, so that a feed never waits long behind it.
 - With five million objects in the bases, the default collector, on three threads, paused for 113 to 126 ms on average. A gateway needs a concurrent one.
 
-The beat's effect on the whole system is still unmeasured. With `peak --scale 0.1` on 16 cores and the 20 ms beat, a commit was visible 9 ms after its confirmation at the median. Runs at 5 and 50 ms both
-fell behind in their warm-up and were cut off before their report, so they say nothing of the beat.
+On the whole system, with `peak --scale 0.1` on 16 cores, one run of 12 s each while the other 16 cores were busy:
+
+| Beat | Confirmed p99, not hot | Worst visible p99 | Servers' cores | Drivers' cores |
+|---|---|---|---|---|
+| 5 ms | 154 ms | 154 ms | 7.2 | 3.8 |
+| 10 ms | 14 ms | 22 ms | 7.7 | 3.3 |
+| 20 ms | 13 ms | 30 ms | 7.2 | 3.1 |
+| 50 ms | 16 ms | 61 ms | 7.4 | 3.0 |
+
+From 10 ms up, a commit is seen about one beat late, and a longer beat saves next to nothing. The run at 5 ms may have been disturbed, and was not repeated. 20 ms stays, as the saving grows with the sessions.
 
 Not tried: folding on a thread of its own, and sending `Want` together with the attempt rather than after its verdict.
 

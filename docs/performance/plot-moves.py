@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Draws moves.svg from the runs of one-machine.csv that shared a sitting with PostgreSQL's."""
+"""Draws moves.svg from the runs of one-machine.csv in the last sitting with PostgreSQL's: the median of each."""
 import csv
+from statistics import median
 from pathlib import Path
 
 HERE = Path(__file__).parent
@@ -8,12 +9,15 @@ LABEL_WIDTH, BAR_WIDTH, ROW_HEIGHT = 190, 420, 34
 
 with open(HERE / "one-machine.csv") as file:
     runs = [run for run in csv.DictReader(file) if run["workload"] == "moves"]
-peer = next(run for run in runs if run["code"].startswith("PostgreSQL"))
-bars = [("Target", 10 * int(peer["commits_per_s"]), "#ddd")]
+peer = [run for run in runs if run["code"].startswith("PostgreSQL")][-1]
+rates = {}
 for run in runs:
     if run["sitting"] == peer["sitting"]:
-        name, colour = (run["code"], "#888") if run is peer else ("Hawser " + run["code"], "#1f6fb2")
-        bars.append((name, int(run["commits_per_s"]), colour))
+        rates.setdefault(run["code"], []).append(int(run["commits_per_s"]))
+bars = [("Target", 10 * median(rates[peer["code"]]), "#ddd")]
+for code in sorted(rates, key=lambda code: -median(rates[code])):
+    name, colour = (code, "#888") if code == peer["code"] else ("Hawser " + code, "#1f6fb2")
+    bars.append((name, median(rates[code]), colour))
 
 shapes = ['<rect width="100%" height="100%" fill="white"/>', '<text x="10" y="22">Moves a second on 16 cores</text>']
 for row, (name, rate, colour) in enumerate(bars, start=1):
