@@ -33,6 +33,8 @@ public final class Calls {
     private final Dispatcher dispatcher;
     private final Sweeper sweeper;
 
+    private boolean turnIsNear;
+
     public Calls(Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids) {
         this.loop = loop;
 
@@ -140,8 +142,12 @@ public final class Calls {
     }
 
     public void onTurnGranted(ToProcess.TurnGranted granted) {
-        // Others wait for this turn, so the loop polls for its grant, and then for the end of its body.
-        loop.stayAwake(granted.isOnlyNear() ? NEAR_TURN_MICROS : QUICK_BODY_MICROS);
+        // A leader announces the turns that are worth polling for: first for the grant, and then for the end of the
+        // body.
+        if (granted.isOnlyNear() || turnIsNear) {
+            loop.stayAwake(granted.isOnlyNear() ? NEAR_TURN_MICROS : QUICK_BODY_MICROS);
+        }
+        turnIsNear = granted.isOnlyNear();
         Call call = stages.find(granted.id());
         if (call != null
                 && call.stage == Stage.AWAITING_TURN

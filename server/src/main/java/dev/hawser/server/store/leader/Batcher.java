@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Batcher {
     private static final int FULL_BATCH_BYTES = 1 << 20;
     private static final int MAX_QUEUED = 50_000;
+    private static final double SMOOTHING = 1.0 / 32;
+    private static final double MOSTLY = 0.6;
 
     /** How long something that is in no hurry waits for a batch that would go anyway. */
     private static final long LINGER_MICROS = Micros.ofMillis(2);
@@ -55,6 +57,10 @@ final class Batcher {
     private boolean catchUpScheduled;
     private boolean hurried;
     private boolean overtaking;
+
+    /** The part of the latest commands that others queued behind. */
+    private double turnsPart;
+
     private boolean proposalPosted;
     private Timer linger = () -> {};
     private long lingerUntilMicros = Long.MAX_VALUE;
@@ -75,7 +81,16 @@ final class Batcher {
         return hurried;
     }
 
+    /**
+     * Tells whether the group does little but hand an object from one writer to the next. Only then is polling worth its
+     * cores: otherwise the threads are awake anyway, and the cores have other work.
+     */
+    boolean mostlyServesTurns() {
+        return turnsPart > MOSTLY;
+    }
+
     void log(Command command, Callback callback) {
+        turnsPart -= SMOOTHING * turnsPart;
         queued.add(new Item(command, callback));
         hurry();
     }
@@ -84,6 +99,7 @@ final class Batcher {
     void logAtOnce(Command command, Callback callback) {
         overtaking = true;
         log(command, callback);
+        turnsPart += SMOOTHING;
     }
 
     /** Logs a commit once the stamps reach its time. Sooner would drag them forward. */
@@ -230,7 +246,7 @@ final class Batcher {
         }
         hurried = !queued.isEmpty();
         inFlight.add(new Flight(batch, items, context.nowMicros()));
-        if (overtaking) {
+        if (overtaking && mostlyServesTurns()) {
             replica.proposeUrgently(out.toArray());
         } else {
             replica.propose(out.toArray());

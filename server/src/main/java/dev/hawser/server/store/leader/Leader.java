@@ -246,7 +246,7 @@ public final class Leader {
 
         @Override
         public void onNear(Mailbox lane, TxId id) {
-            if (brisk) {
+            if (brisk && batcher.mostlyServesTurns()) {
                 // Posted twice, so that it leaves after the attempt's batch, which is posted next.
                 Loop loop = context.loop();
                 var near = new ToLane.TurnNear(id, context.group());
