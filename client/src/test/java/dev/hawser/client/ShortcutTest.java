@@ -107,7 +107,9 @@ class ShortcutTest extends ClientStory {
 
         assertThat(leader.isLinked()).isFalse();
         assertThat(client.snapshot().time()).isEqualTo(100);
-        assertThat(askedOf(gateway).request()).isEqualTo(2);
+        ToGateway.AskTurn again = askedOf(gateway);
+        assertThat(again.request()).isEqualTo(2);
+        assertThat(again.rank()).as("it keeps its place").isEqualTo(100);
         assertNothingSubmitted();
     }
 

@@ -129,7 +129,10 @@ public final class Connection {
 
     public void reconnect(String reason) {
         if (session != null) {
+            addresses().turnTo(session.address);
             abandon(session, reason);
+            // The gateway has not failed, and turns may be waiting, so there is no pause.
+            redial.ringBy(loop.nowMicros());
         }
     }
 

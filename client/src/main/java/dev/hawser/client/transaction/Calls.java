@@ -186,6 +186,7 @@ public final class Calls {
         if (call.stage == Stage.SENT) {
             stages.sender.transmit(call, loop.nowMicros());
         } else if (call.turn != null && call.turn.end() && call.stage == Stage.AWAITING_TURN) {
+            call.rank = call.rank == 0 ? call.turn.askedInView : call.rank;
             stages.turnRequests.ask(call, call.turn, null);
         }
     }

@@ -80,6 +80,7 @@ final class Dispatcher {
         Turn turn = call.turn != null ? call.turn : new Turn();
         call.turn = turn;
         turn.onLoss(call.submission(), spot);
+        turn.askedInView = views.latest().time();
         stages.turnRequests.ask(call, turn, spot);
         lines.holdOnly(call, spot);
     }

@@ -26,6 +26,9 @@ final class Turn {
     /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
     private final Map<Claim, ShareHandle> lostOn = new LinkedHashMap<>();
 
+    /** Stands in for the rank if the session is lost before a gateway has told it, so that the call keeps its place. */
+    long askedInView;
+
     private List<Claim> claims = List.of();
     private int request;
     private int turnsLost;
