@@ -14,6 +14,7 @@ import dev.hawser.server.peers.ToGroup;
 /** A lane's way to the groups' leaders, and what is known of whether they can be reached. */
 public final class Routes {
     private static final long UNANNOUNCED_MICROS = 4 * Leaders.ANNOUNCE_PERIOD_MICROS;
+    private static final long JUST_ANSWERED_MICROS = Micros.ofMillis(100);
     private static final long UNANSWERED_MICROS = Micros.ofSeconds(1);
 
     /** Clocks differ by far less, and a time beyond this could only come from a broken or hostile process. */
@@ -80,9 +81,12 @@ public final class Routes {
     /** Tells whether a message to the group would probably go unanswered just now. */
     public boolean seemsLeaderless(int group) {
         Leaders.Leader leader = leaders.of(group);
-        return leader == null
-                || loop.nowMicros() - leader.heardAtMicros() > UNANNOUNCED_MICROS
-                || hub.progress(group).silenceMicros() > UNANSWERED_MICROS;
+        long silenceMicros = hub.progress(group).silenceMicros();
+        if (leader == null || silenceMicros > UNANSWERED_MICROS) {
+            return true;
+        }
+        // After a partition, a leader's answers can come before its next announcement, and show just as much.
+        return silenceMicros > JUST_ANSWERED_MICROS && loop.nowMicros() - leader.heardAtMicros() > UNANNOUNCED_MICROS;
     }
 
     public boolean isUnreachable(int group) {
