@@ -70,3 +70,9 @@ The *early frame* brought the next holder's view up to date along with the notic
 With turns going straight to the leader's server, a grant's frame repeats what the main session has brought since the process last told its view, up to 100 ms of entries.
 The process now tells it on hearing that its turn is near: 1,060 a second against 983, one run each. Keeping the holder's lane awake until the verdict gave 1,107, which
 is within the noise, and was left out. [turns](turns.md) has the final figures.
+
+## Only when there is little else to do
+
+At first every turn that others waited for polled, and every client polled after any grant. That served `storm` and hurt the main job: in `peak --scale 0.25` the threads are
+awake anyway, and the cores are wanted. Now a leader asks for polling only while over 60% of its commands are such turns. In three alternating runs the worst class's p99 went from
+48, 37 and 133 ms to 34, 34 and 32, and `storm` stayed at 925 to 1,060 commits a second. We had measured polling only on the workload that it was for.

@@ -47,3 +47,11 @@ sessions were ended for one. Since then, some runs also have every process rewri
 ([simulation](simulation.md#traps)) are mistakes in the merge, and all are caught.
 
 A shortcut's frame rarely arrives in the middle of a main frame there, as frames are small. `ShortcutTest` has that story.
+
+## What 100,000 seeds found
+
+The simulation's bound on waiting failed in 7 of 100,000 seeds. In those that we replayed, a catch-up had ended a session while a turn was out. The process then paused for up to 40 ms, as if its gateway had failed,
+and queued again as a newcomer, as no gateway had told it its rank yet. It now resumes at once at the same gateway, and uses the view in which it first asked as its rank.
+One seed had another cause: just after a partition, a gateway held an attempt for 92 ms for want of an announcement from a leader that had just answered it. With both mended, the same 100,000 pass.
+
+[hot-handoff](hot-handoff.md#second-attempt) has the shortcut's figures across machines.

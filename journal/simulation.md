@@ -16,6 +16,8 @@ could not see, and we asked it two ways: by planting bugs, and by measuring cove
 | after changes for speed | 8,000 | 1,838,672 | 130,921 | 4 | the model |
 | after those | 2,500 | 576,475 | 41,893 | 0 | |
 | seeds 1 to 100,000, on `476c298` | 100,000 | 24,034,058 | 1,618,546 | 0 | |
+| seeds 1 to 100,100, on `5fe2273` | 100,100 | 26.9 million | 1.6 million | 7 | the bound on waiting: [shortcut](shortcut.md#what-100000-seeds-found) |
+| seeds 1 to 100,050, on `6d1141c` | 100,050 | 26.9 million | 1.6 million | 0 | |
 
 The last sweeps ran 8 seeds a second on each thread, each about 7.5 simulated seconds with 230 commits and 17 faults.
 
