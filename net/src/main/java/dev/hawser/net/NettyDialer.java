@@ -8,7 +8,8 @@ import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.MessageDecoder;
 import dev.hawser.net.channel.Preamble;
 import dev.hawser.net.channel.Sockets;
-import io.netty.channel.ChannelFuture;
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public final class NettyDialer implements Dialer {
     }
 
     private void connect(InetSocketAddress address, NettyLink link) {
-        ChannelFuture connecting = Sockets.connect(loop.eventLoop(), address, CONNECT_TIMEOUT_MILLIS, pipeline -> {
+        Future<Channel> connecting = Sockets.connect(loop.eventLoop(), address, CONNECT_TIMEOUT_MILLIS, pipeline -> {
             if (tls != null) {
                 pipeline.addLast(Tls.clientHandler(tls, address));
             }
@@ -47,7 +48,7 @@ public final class NettyDialer implements Dialer {
         });
         connecting.addListener(result -> {
             if (result.isSuccess()) {
-                connecting.channel().writeAndFlush(Preamble.CLIENT.toBuffer());
+                connecting.getNow().writeAndFlush(Preamble.CLIENT.toBuffer());
                 link.startSending();
             } else {
                 link.breakOff(Failures.describe(result.cause()));

@@ -13,6 +13,7 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -22,16 +23,19 @@ final class BackgroundResolver extends InetNameResolver {
     static final AddressResolverGroup<InetSocketAddress> GROUP = new AddressResolverGroup<>() {
         @Override
         protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
-            return new BackgroundResolver(loop).asAddressResolver();
+            return new BackgroundResolver(loop, POOL).asAddressResolver();
         }
     };
 
     private static final int THREADS = 4;
     private static final int MAX_WAITING = 4096;
-    private static final Executor LOOKUPS = newPool();
+    private static final Executor POOL = newPool();
 
-    private BackgroundResolver(EventExecutor loop) {
+    private final Executor lookUps;
+
+    BackgroundResolver(EventExecutor loop, Executor lookUps) {
         super(loop);
+        this.lookUps = lookUps;
     }
 
     private static Executor newPool() {
@@ -61,13 +65,23 @@ final class BackgroundResolver extends InetNameResolver {
         lookUp(host, promise, addresses -> addresses);
     }
 
-    private static <T> void lookUp(String host, Promise<T> promise, Function<List<InetAddress>, T> choose) {
-        LOOKUPS.execute(() -> {
+    private <T> void lookUp(String host, Promise<T> promise, Function<List<InetAddress>, T> choose) {
+        lookUps.execute(() -> {
             try {
-                promise.trySuccess(choose.apply(List.of(InetAddress.getAllByName(host))));
+                T found = choose.apply(List.of(InetAddress.getAllByName(host)));
+                answerOnLoop(() -> promise.trySuccess(found));
             } catch (UnknownHostException unknown) {
-                promise.tryFailure(unknown);
+                answerOnLoop(() -> promise.tryFailure(unknown));
             }
         });
+    }
+
+    /** Completing the promise from here would have Netty log a stack trace, if the loop has shut down meanwhile. */
+    private void answerOnLoop(Runnable answer) {
+        try {
+            executor().execute(answer);
+        } catch (RejectedExecutionException shutDown) {
+            // The loop has closed the channel that was waiting.
+        }
     }
 }

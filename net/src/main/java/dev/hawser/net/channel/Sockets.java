@@ -3,6 +3,7 @@ package dev.hawser.net.channel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -18,6 +19,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -38,12 +41,25 @@ public final class Sockets {
         return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
-    /** Starts connecting. A host name is looked up off the loop. */
-    public static ChannelFuture connect(
+    /**
+     * Starts connecting. A host name is looked up off the loop.
+     *
+     * @return the connected channel. Listeners run on the loop, and a channel that fails to connect needs no closing.
+     */
+    public static Future<Channel> connect(
             EventLoop loop, InetSocketAddress address, int timeoutMillis, Consumer<ChannelPipeline> addHandlers) {
-        return new Bootstrap()
+        return connect(Sockets::newSocket, loop, address, timeoutMillis, addHandlers);
+    }
+
+    static Future<Channel> connect(
+            ChannelFactory<Channel> sockets,
+            EventLoop loop,
+            InetSocketAddress address,
+            int timeoutMillis,
+            Consumer<ChannelPipeline> addHandlers) {
+        ChannelFuture connecting = new Bootstrap()
                 .group(loop)
-                .channelFactory(Sockets::newSocket)
+                .channelFactory(sockets)
                 .resolver(BackgroundResolver.GROUP)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
@@ -54,6 +70,16 @@ public final class Sockets {
                     }
                 })
                 .connect(address);
+        // With no file descriptor left, Netty's own future answers on another thread, and its channel throws if closed.
+        Promise<Channel> connected = loop.newPromise();
+        connecting.addListener(result -> {
+            if (result.isSuccess()) {
+                connected.setSuccess(connecting.channel());
+            } else {
+                connected.setFailure(result.cause());
+            }
+        });
+        return connected;
     }
 
     /**

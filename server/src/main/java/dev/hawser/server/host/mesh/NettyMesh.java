@@ -16,9 +16,9 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.security.ServerTls;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelPipeline;
+import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -177,8 +177,8 @@ public final class NettyMesh implements Mesh {
     }
 
     /** Connects to another server and greets it. The handler gets what comes back. */
-    ChannelFuture dial(NettyLoop loop, String address, Greeting greeting, ChannelHandler... handlers) {
-        ChannelFuture connecting =
+    Future<Channel> dial(NettyLoop loop, String address, Greeting greeting, ChannelHandler... handlers) {
+        Future<Channel> connecting =
                 Sockets.connect(loop.eventLoop(), Addresses.parse(address), CONNECT_TIMEOUT_MILLIS, pipeline -> {
                     Sockets.resendAfter(pipeline.channel(), RESEND_MICROS);
                     if (tls != null) {
@@ -189,8 +189,8 @@ public final class NettyMesh implements Mesh {
                 });
         return connecting.addListener(result -> {
             if (result.isSuccess()) {
-                connecting.channel().write(Preamble.PEER.toBuffer());
-                connecting.channel().writeAndFlush(new Tagged(Tags.GREETING, greeting.encode()).toBuffer());
+                connecting.getNow().write(Preamble.PEER.toBuffer());
+                connecting.getNow().writeAndFlush(new Tagged(Tags.GREETING, greeting.encode()).toBuffer());
             }
         });
     }

@@ -9,14 +9,12 @@ import dev.hawser.net.channel.Tagged;
 import dev.hawser.net.channel.TurnedAwayException;
 import dev.hawser.server.host.config.StartupException;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -115,16 +113,19 @@ final class Outbound {
         private int silentTicks;
 
         void open(String address) {
-            ChannelFuture connecting =
-                    mesh.dial(loop, address, greeting, new IdleStateHandler(IDLE_SECONDS, 0, 0), this);
-            channel = connecting.channel();
-            connecting.addListener(result -> {
-                if (result.isSuccess()) {
-                    expectAnswer();
-                } else {
-                    fail(Failures.describe(result.cause()), false);
-                }
-            });
+            mesh.dial(loop, address, greeting, new IdleStateHandler(IDLE_SECONDS, 0, 0), this)
+                    .addListener(result -> {
+                        if (result.isSuccess()) {
+                            expectAnswer();
+                        } else {
+                            fail(Failures.describe(result.cause()), false);
+                        }
+                    });
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            channel = context.channel();
         }
 
         boolean isOutdated() {
@@ -225,7 +226,9 @@ final class Outbound {
                 ended = true;
                 connection = null;
                 outbox.clear();
-                Objects.requireNonNull(channel).close();
+                if (channel != null) {
+                    channel.close();
+                }
             }
         }
     }

@@ -2,7 +2,6 @@ package dev.hawser.server.host.mesh;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.channel.Tagged;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.CompletableFuture;
@@ -27,13 +26,28 @@ final class RollCall extends ChannelInboundHandlerAdapter {
         }
         var call = new RollCall(mesh);
         var loop = mesh.loops().get(0);
-        ChannelFuture connecting = mesh.dial(loop, address, mesh.greeting(server, Greeting.ROLL_CALL), call);
-        connecting.channel().closeFuture().addListener(closed -> call.answering.complete(Runs.NONE));
-        loop.schedule(PATIENCE_MICROS, () -> {
-            call.answering.complete(Runs.NONE);
-            connecting.channel().close();
-        });
+        mesh.dial(loop, address, mesh.greeting(server, Greeting.ROLL_CALL), call)
+                .addListener(connected -> {
+                    if (!connected.isSuccess()) {
+                        call.giveUp();
+                    }
+                });
+        loop.schedule(PATIENCE_MICROS, call::giveUp);
         return call.answering;
+    }
+
+    private void giveUp() {
+        answering.complete(Runs.NONE);
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        var unused = answering.thenRun(context::close);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        giveUp();
     }
 
     @Override
