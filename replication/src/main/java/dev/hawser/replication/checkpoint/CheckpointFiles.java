@@ -53,8 +53,9 @@ public final class CheckpointFiles {
         inBackground(disk -> folder.awaitTurn(this, () -> answer(onTurn)));
     }
 
+    /** Gives up the turn that was asked for last, without having written. */
     public void passTurn() {
-        inBackground(disk -> folder.endTurn(this));
+        inBackground(disk -> folder.withdrawLatest(this));
     }
 
     /** Writes a checkpoint at the folder's pace, and ends the turn. */
@@ -93,8 +94,8 @@ public final class CheckpointFiles {
         }
         var stored = new StoredCheckpoint(header, blocks.offset());
         publish(disk, writingName(), stored.index());
-        folder.endTurn(this);
         answer(() -> onDurable.accept(stored));
+        folder.endTurn();
     }
 
     /** Hands bytes of a checkpoint to the reader, on the background loop, if it is still the newest. */
@@ -121,7 +122,7 @@ public final class CheckpointFiles {
     /** Abandons all work. */
     public void close() {
         closed = true;
-        folder.run(0, disk -> folder.endTurn(this));
+        folder.run(0, disk -> folder.withdrawAll(this));
     }
 
     /** Removes the files, after {@link #close}. */

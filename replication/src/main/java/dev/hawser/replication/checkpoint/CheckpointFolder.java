@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,7 +22,10 @@ public final class CheckpointFolder {
     private final Loop background;
     private final long bytesPerSecond;
 
-    /** The groups that want to write, each at most once. The first has the turn. Belongs to the background loop. */
+    /**
+     * The groups that want to write. The first has the turn. A group stands here twice at most: a checkpoint from its
+     * leader may have replaced the part of the replica that began a write. Belongs to the background loop.
+     */
     private final ArrayDeque<Turn> turns = new ArrayDeque<>();
 
     private record Turn(CheckpointFiles owner, Runnable begin) {}
@@ -84,11 +88,27 @@ public final class CheckpointFolder {
         }
     }
 
-    /** Ends a group's turn, or its wait for one. */
-    void endTurn(CheckpointFiles owner) {
-        boolean hadTurn = !turns.isEmpty() && turns.getFirst().owner().equals(owner);
-        turns.removeIf(turn -> turn.owner().equals(owner));
-        if (hadTurn && !turns.isEmpty()) {
+    /** Ends the turn of the group that has been writing. */
+    void endTurn() {
+        remove(turns.getFirst()::equals);
+    }
+
+    /** Takes back what a group asked for last, whether or not that turn has come. */
+    void withdrawLatest(CheckpointFiles owner) {
+        turns.stream()
+                .filter(turn -> turn.owner().equals(owner))
+                .reduce((earlier, later) -> later)
+                .ifPresent(latest -> remove(latest::equals));
+    }
+
+    void withdrawAll(CheckpointFiles owner) {
+        remove(turn -> turn.owner().equals(owner));
+    }
+
+    private void remove(Predicate<Turn> over) {
+        boolean endsCurrent = !turns.isEmpty() && over.test(turns.getFirst());
+        turns.removeIf(over);
+        if (endsCurrent && !turns.isEmpty()) {
             turns.getFirst().begin().run();
         }
     }
