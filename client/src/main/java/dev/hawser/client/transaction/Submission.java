@@ -109,14 +109,14 @@ final class Submission {
     /** Catches here what a gateway would end the whole session for. */
     private static void check(ShareHandle share, Part part) {
         for (Write write : part.writes()) {
-            if (objectBytes(write) > Fields.MAX_OBJECT_BYTES) {
+            if (write.fieldBytes() > Fields.MAX_OBJECT_BYTES) {
                 throw new Unsendable(
                         RefusalReason.TOO_LARGE,
                         "%s in share '%s' has %,d bytes, and the limit is %,d. Split it into several objects."
                                 .formatted(
                                         CollectionKey.describe(write.key()),
                                         share.name(),
-                                        objectBytes(write),
+                                        write.fieldBytes(),
                                         Fields.MAX_OBJECT_BYTES));
             }
         }
@@ -126,17 +126,6 @@ final class Submission {
             throw new Unsendable(
                     RefusalReason.INVALID, "In share '" + share.name() + "', " + broken.getMessage() + ".");
         }
-    }
-
-    private static int objectBytes(Write write) {
-        if (write instanceof Change.Put put) {
-            return put.object().length;
-        } else if (write instanceof Change.Patch patch) {
-            return patch.fields().length;
-        } else if (write instanceof Write.PatchIfPresent patch) {
-            return patch.fields().length;
-        }
-        return write instanceof Write.Append append ? append.object().length : 0;
     }
 
     /** A run has broken a limit or a rule. */

@@ -20,6 +20,22 @@ public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append
         return this instanceof Append || this instanceof Place || this instanceof Unplace;
     }
 
+    default boolean isPatch() {
+        return this instanceof Change.Patch || this instanceof PatchIfPresent;
+    }
+
+    /** Returns the size of the object or patch that it carries, or 0. */
+    default int fieldBytes() {
+        if (this instanceof Change.Put put) {
+            return put.object().length;
+        } else if (this instanceof Change.Patch patch) {
+            return patch.fields().length;
+        } else if (this instanceof PatchIfPresent patch) {
+            return patch.fields().length;
+        }
+        return this instanceof Append append ? append.object().length : 0;
+    }
+
     /** Patches an object, and does nothing if it is absent. */
     record PatchIfPresent(Key key, byte[] fields) implements Write {
         @Override

@@ -4,18 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.TreeEditor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ListOrderTest {
     private static final Key LIST = Key.of("jobs");
 
-    private final TreeWorkspace workspace = new TreeWorkspace();
+    private final TreeEditor<byte[]> objects = new TreeEditor<>();
+    private int changes;
+    private final Workspace workspace =
+            new TreeWorkspace<>(objects, object -> object, object -> object, (change, result) -> changes++);
     private final Effects effects = new Effects(workspace, 1, new TxId(0, 1, 1));
 
     @Test
@@ -53,7 +54,7 @@ class ListOrderTest {
         }
 
         assertThat(order()).isEqualTo(model);
-        assertThat(workspace.changes).isLessThan(5000 * 100);
+        assertThat(changes).isLessThan(5000 * 100);
     }
 
     @Test
@@ -87,40 +88,9 @@ class ListOrderTest {
 
     private List<String> order() {
         List<String> elements = new ArrayList<>();
-        for (Cursor<byte[]> cursor = workspace.objects.scan(new ListOrder(LIST).positions()); cursor.next(); ) {
+        for (Cursor<byte[]> cursor = objects.scan(new ListOrder(LIST).positions()); cursor.next(); ) {
             elements.add(ListOrder.elementIn(cursor.value()).toString());
         }
         return elements;
-    }
-
-    private static final class TreeWorkspace implements Workspace {
-        final TreeEditor<byte[]> objects = new TreeEditor<>();
-        int changes;
-
-        @Override
-        public byte @Nullable [] get(Key key) {
-            return objects.get(key);
-        }
-
-        @Override
-        public @Nullable Key firstIn(KeyRange range) {
-            return objects.firstIn(range);
-        }
-
-        @Override
-        public @Nullable Key lastIn(KeyRange range) {
-            return objects.lastIn(range);
-        }
-
-        @Override
-        public void apply(Change change) {
-            changes++;
-            byte[] after = change.applyTo(objects.get(change.key()));
-            if (after == null) {
-                objects.remove(change.key());
-            } else {
-                objects.put(change.key(), after);
-            }
-        }
     }
 }

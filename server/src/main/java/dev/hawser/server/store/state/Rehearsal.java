@@ -3,11 +3,10 @@ package dev.hawser.server.store.state;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.TreeWorkspace;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareObjects;
@@ -23,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The last of those writes may pass the limit. It costs at most one pass over its list, and so a transaction that is
  * denied here can always be split.
+ *
+ * <p>An attempt whose patches might make an object too large is tried too, as only merging them can tell.
  */
 final class Rehearsal {
     private static final long MAX_ATTEMPT_BYTES = 8 << 20;
@@ -37,6 +38,9 @@ final class Rehearsal {
 
     private final GroupState state;
     private long rehearsedBytes;
+
+    /** Whether the write that is being tried is one whose cost counts. */
+    private boolean charging;
 
     Rehearsal(GroupState state) {
         this.state = state;
@@ -54,73 +58,59 @@ final class Rehearsal {
         for (Part part : attempt.parts()) {
             for (Write write : part.writes()) {
                 places += write instanceof Write.Place ? 1 : 0;
-                patches += isPatch(write) ? 1 : 0;
+                patches += write.isPatch() ? 1 : 0;
             }
         }
         if ((places > 0 || patches > FEW_PATCHES) && rehearsedBytes + fedBytes > MAX_BATCH_BYTES) {
             return new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
         }
-        return places > 1 || patches > FEW_PATCHES ? rehearse(attempt) : null;
+        return places > 1 || patches > FEW_PATCHES || (patches > 0 && mayOutgrowLimit(attempt))
+                ? rehearse(attempt)
+                : null;
+    }
+
+    private boolean mayOutgrowLimit(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            if (Growth.mayPassLimit(state.share(part.share()), part)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private @Nullable Obstacle rehearse(Attempt attempt) {
         long limitBytes = rehearsedBytes + MAX_ATTEMPT_BYTES;
         for (Part part : attempt.parts()) {
-            var copy = new Copy(state.share(part.share()));
+            Workspace copy = copyOf(state.share(part.share()));
             var effects = new Effects(copy, Long.MAX_VALUE, attempt.id());
             for (Write write : part.writes()) {
-                copy.charging = write instanceof Write.Place || isPatch(write);
-                if (copy.charging && rehearsedBytes > limitBytes) {
+                charging = write instanceof Write.Place || write.isPatch();
+                if (charging && rehearsedBytes > limitBytes) {
                     return Obstacle.lasting(Denial.Reason.TOO_MUCH_WORK, part.share(), write.key());
                 }
                 effects.apply(write);
+                if (write.isPatch() && sizeOf(copy.get(write.key())) > Fields.MAX_OBJECT_BYTES) {
+                    return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
+                }
             }
         }
         return null;
     }
 
-    private static boolean isPatch(Write write) {
-        return write instanceof Change.Patch || write instanceof Write.PatchIfPresent;
+    private Workspace copyOf(ShareObjects share) {
+        return new TreeWorkspace<>(
+                share.freeze().objects().edit(), Stored::object, object -> new Stored(0, object), this::charge);
     }
 
-    private final class Copy implements Workspace {
-        private final TreeEditor<Stored> objects;
-        private boolean charging;
-
-        Copy(ShareObjects share) {
-            objects = share.freeze().objects().edit();
+    private void charge(Change change, byte @Nullable [] result) {
+        if (charging) {
+            rehearsedBytes += change instanceof Change.Patch
+                    ? sizeOf(result) / COPIED_BYTES_PER_BYTE
+                    : BYTES_PER_CHANGE + change.key().length() + sizeOf(result);
         }
+    }
 
-        @Override
-        public byte @Nullable [] get(Key key) {
-            Stored stored = objects.get(key);
-            return stored == null ? null : stored.object();
-        }
-
-        @Override
-        public @Nullable Key firstIn(KeyRange range) {
-            return objects.firstIn(range);
-        }
-
-        @Override
-        public @Nullable Key lastIn(KeyRange range) {
-            return objects.lastIn(range);
-        }
-
-        @Override
-        public void apply(Change change) {
-            byte[] after = change.applyTo(get(change.key()));
-            if (after == null) {
-                objects.remove(change.key());
-            } else {
-                objects.put(change.key(), new Stored(0, after));
-            }
-            if (charging) {
-                int objectBytes = after == null ? 0 : after.length;
-                rehearsedBytes += change instanceof Change.Patch
-                        ? objectBytes / COPIED_BYTES_PER_BYTE
-                        : BYTES_PER_CHANGE + change.key().length() + objectBytes;
-            }
-        }
+    private static int sizeOf(byte @Nullable [] object) {
+        return object == null ? 0 : object.length;
     }
 }

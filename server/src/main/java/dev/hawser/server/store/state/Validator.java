@@ -8,7 +8,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Micros;
@@ -123,32 +122,11 @@ public final class Validator {
             if (write instanceof Change.Add && !escrowOf(part, write.key()).admits(part)) {
                 return Obstacle.passing(part.share(), write.key());
             }
-            if (growsTooLarge(share, write)) {
-                return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
-            }
         }
         return null;
     }
 
     private Escrow escrowOf(Part part, Key key) {
         return new Escrow(state, part.share(), key);
-    }
-
-    private static boolean growsTooLarge(ShareObjects share, Write write) {
-        byte[] patch;
-        if (write instanceof Change.Patch upsert) {
-            patch = upsert.fields();
-        } else if (write instanceof Write.PatchIfPresent update) {
-            patch = update.fields();
-        } else {
-            return false;
-        }
-        if (share.largestBytes() + patch.length <= Fields.MAX_OBJECT_BYTES) {
-            return false;
-        }
-        byte[] object = share.objectAt(write.key());
-        return object != null
-                && object.length + patch.length > Fields.MAX_OBJECT_BYTES
-                && Fields.merge(object, patch).length > Fields.MAX_OBJECT_BYTES;
     }
 }

@@ -69,6 +69,33 @@ class RehearsalTest {
     }
 
     @Test
+    void anObjectCannotOutgrowTheLimitInOneStepOrInSeveral() {
+        byte[] cargo = Fields.of("cargo", new byte[600_000]);
+        var put = new Change.Put(BIG, cargo);
+        var patch = new Change.Patch(BIG, Fields.of("papers", new byte[600_000]));
+
+        assertDenied(group.commit(group.attempt(put, patch)), Denial.Reason.OBJECT_TOO_LARGE);
+        assertDenied(
+                group.prepare(group.attempt(patch, new Write.PatchIfPresent(BIG, cargo))),
+                Denial.Reason.OBJECT_TOO_LARGE);
+        group.commit(group.attempt(put));
+        assertDenied(group.commit(group.attempt(patch)), Denial.Reason.OBJECT_TOO_LARGE);
+
+        assertThat(group.state().share(SHARE).objectAt(BIG)).isEqualTo(cargo);
+    }
+
+    @Test
+    void aLargeObjectMayBePatchedIfTheResultFits() {
+        byte[] cargo = Fields.of("cargo", new byte[600_000]);
+        group.commit(group.attempt(new Change.Put(BIG, cargo)));
+        var overwrite = new Change.Patch(BIG, cargo);
+        var papers = new Change.Patch(BIG, Fields.of("papers", new byte[600_000]));
+
+        assertThat(group.commit(group.attempt(overwrite, overwrite))).isInstanceOf(Vote.Committed.class);
+        assertThat(group.commit(group.attempt(new Change.Delete(BIG), papers))).isInstanceOf(Vote.Committed.class);
+    }
+
+    @Test
     void costlyAttemptsWaitForALaterBatchWhileCheapOnesPass() {
         List<Command> commands = new ArrayList<>();
         for (int list = 0; list < 10; list++) {
@@ -118,8 +145,12 @@ class RehearsalTest {
     }
 
     private static void assertTooMuchWork(@Nullable Vote vote) {
+        assertDenied(vote, Denial.Reason.TOO_MUCH_WORK);
+    }
+
+    private static void assertDenied(@Nullable Vote vote, Denial.Reason reason) {
         assertThat(vote)
                 .isInstanceOfSatisfying(
-                        Vote.No.class, no -> assertThat(no.denial().reason()).isEqualTo(Denial.Reason.TOO_MUCH_WORK));
+                        Vote.No.class, no -> assertThat(no.denial().reason()).isEqualTo(reason));
     }
 }
