@@ -56,6 +56,7 @@ const toGateway: ToGateway[] = [
     turn: 2,
     rank: MAX_I64,
     leaseMicros: 50_000,
+    patienceMicros: 100,
     label: 'move',
     claims: [
       { share: 7, span: 'a', mode: 'read' },

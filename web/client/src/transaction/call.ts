@@ -43,8 +43,9 @@ export class Call<T> {
   ) {
     this.earliestTime = calls.views.latest.time;
     this.waiter = new Waiter(deadlineMs);
-    this.#turn = new Turn(calls.connection, id, label);
-    this.#lastSendAtMs = performance.now() + deadlineMs - Math.min(deadlineMs / 10, LAST_SEND_MARGIN_MS);
+    const marginMs = Math.min(deadlineMs / 10, LAST_SEND_MARGIN_MS);
+    this.#lastSendAtMs = performance.now() + deadlineMs - marginMs;
+    this.#turn = new Turn(calls.connection, id, label, this.#lastSendAtMs - marginMs);
   }
 
   async outcome(): Promise<Outcome<T>> {

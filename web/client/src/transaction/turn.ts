@@ -7,6 +7,7 @@ import { claimsOf, condensed } from './claims.js';
 
 const LEAST_LEASE_MS = 50;
 const LONGEST_LEASE_MS = 10_000;
+const LONGEST_PATIENCE_MS = 365 * 24 * 3_600_000;
 
 /** What a transaction that has lost asks the leaders for: which keys, and for how long. */
 export class Turn {
@@ -25,6 +26,8 @@ export class Turn {
     private readonly connection: Connection,
     private readonly id: TransactionId,
     private readonly label: string,
+    /** Leaders pass it over after this, when it could no longer use a turn. */
+    private readonly waitsUntilMs: number,
   ) {}
 
   ask(lost: Attempt, { share, key }: Denial, runMs: number): void {
@@ -66,6 +69,8 @@ export class Turn {
     // Losing under a turn means that the lease was too short.
     const leaseMicros = Math.ceil(1000 * Math.min(this.#neededMs * 2 ** this.#turnsUsed, LONGEST_LEASE_MS));
     const { id, rank, label } = this;
-    this.connection.send({ kind: 'askTurn', id, turn: ++this.#number, rank, leaseMicros, label, claims: this.#claims });
+    const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - performance.now()), LONGEST_PATIENCE_MS);
+    const terms = { rank, leaseMicros, patienceMicros: Math.floor(1000 * patienceMs) };
+    this.connection.send({ kind: 'askTurn', id, turn: ++this.#number, ...terms, label, claims: this.#claims });
   }
 }

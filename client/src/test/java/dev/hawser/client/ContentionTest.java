@@ -26,10 +26,11 @@ class ContentionTest extends ClientStory {
     private static final Claim WRITES_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.WRITE);
 
     @Test
-    void aLoserLeavesTheQueueBeforeATurnWouldBeWastedOnIt() {
+    void aLoserOutwaitsItsPlaceInTheQueueSoThatNoTurnIsWastedOnIt() {
         var call = rewriteSlot("!");
         deny(submitted(), Denial.Reason.CONFLICT, 7);
-        loop.passMillis(9_750);
+        assertThat(asked().patienceMicros()).isEqualTo(9_800_000);
+        loop.passMillis(9_850);
         assertThat(call).isNotDone();
 
         loop.passMillis(100);

@@ -6,7 +6,7 @@ import dev.hawser.kernel.runtime.Micros;
  * Decides when a queue of calls takes no more.
  *
  * <p>Once a call leaves after a long wait, the number of calls in progress is noted. If that goes on growing, the
- * application starts work faster than it ends, and the queue is cut to what it serves in a second. A limit on the length
+ * application starts work faster than it ends, and a queue that is over its tolerance is cut to what it serves in a second. A limit on the length
  * or the wait alone would also refuse those who do no harm: a caller that keeps a fixed number in progress, a single
  * burst, or what piles up during a stall.
  */
@@ -15,6 +15,7 @@ final class Backlog {
     private static final int NO_LIMIT = Integer.MAX_VALUE;
 
     private final int leastLimit;
+    private final long toleratedMicros;
     private int length;
     private int maxCalls = NO_LIMIT;
     private int maxLength = NO_LIMIT;
@@ -22,8 +23,9 @@ final class Backlog {
     private int leftSince;
     private volatile boolean full;
 
-    /** A queue that is shorter than the least limit is never full. */
-    Backlog(int leastLimit) {
+    /** A queue is never full while it is shorter than the least limit, nor before it holds more work than is tolerated. */
+    Backlog(int leastLimit, long toleratedMicros) {
+        this.toleratedMicros = toleratedMicros;
         this.leastLimit = leastLimit;
     }
 
@@ -62,9 +64,10 @@ final class Backlog {
             return;
         }
         int served = (int) (leftSince * LONG_WAIT_MICROS / countedMicros);
+        boolean isOverlong = length * countedMicros > leftSince * toleratedMicros;
         if (length < served / 2) {
             relax();
-        } else if (maxLength != NO_LIMIT || calls > maxCalls) {
+        } else if (maxLength != NO_LIMIT || (isOverlong && calls > maxCalls)) {
             maxLength = Math.max(leastLimit, served);
         }
         startCounting(nowMicros);

@@ -33,8 +33,6 @@ public final class Calls {
     private final Dispatcher dispatcher;
     private final Sweeper sweeper;
 
-    private boolean turnIsNear;
-
     public Calls(Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids) {
         this.loop = loop;
 
@@ -142,17 +140,17 @@ public final class Calls {
     }
 
     public void onTurnGranted(ToProcess.TurnGranted granted) {
-        // A leader announces the turns that are worth polling for: first for the grant, and then for the end of the
-        // body.
-        if (granted.isOnlyNear() || turnIsNear) {
-            loop.stayAwake(granted.isOnlyNear() ? NEAR_TURN_MICROS : QUICK_BODY_MICROS);
-        }
-        turnIsNear = granted.isOnlyNear();
         Call call = stages.find(granted.id());
-        if (call != null
-                && call.stage == Stage.AWAITING_TURN
-                && call.turn != null
-                && call.turn.onGranted(granted.request())) {
+        if (call == null || call.stage != Stage.AWAITING_TURN || call.turn == null) {
+            return;
+        }
+        if (granted.isOnlyNear()) {
+            call.turn.onNear();
+            loop.stayAwake(NEAR_TURN_MICROS);
+        } else if (call.turn.onGranted(granted.request())) {
+            if (call.turn.wasAnnounced()) {
+                loop.stayAwake(QUICK_BODY_MICROS);
+            }
             call.rank = granted.rank();
             stages.turnRequests.onGranted(call);
             if (views.isHeldBack()) {
@@ -186,7 +184,7 @@ public final class Calls {
         if (call.stage == Stage.SENT) {
             stages.sender.transmit(call, loop.nowMicros());
         } else if (call.turn != null && call.turn.end() && call.stage == Stage.AWAITING_TURN) {
-            call.rank = call.rank == 0 ? call.turn.askedInView : call.rank;
+            call.rank = call.rank == 0 ? call.turn.standInRank() : call.rank;
             stages.turnRequests.ask(call, call.turn, null);
         }
     }

@@ -1,6 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.transaction.Call.Stage;
+import dev.hawser.kernel.runtime.Micros;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Crowds {
     /** A key has one turn at a time, so a few hot keys do not shut out the other losers in their share. */
     private static final int LEAST_TURNS = 4;
+
+    /** A key's rate falls steeply in a failover or on a starved machine, and what piles up then is soon worked off. */
+    private static final long TOLERATED_MICROS = Micros.ofSeconds(4);
 
     private final Door door;
 
@@ -41,7 +45,9 @@ final class Crowds {
         if (next == Stage.IN_LINE || next == Stage.AWAITING_TURN) {
             call.crowd = queueOf(call, next);
             if (call.crowd != null) {
-                backlogs.computeIfAbsent(call.crowd, unused -> new Backlog(next == Stage.IN_LINE ? 1 : LEAST_TURNS))
+                backlogs.computeIfAbsent(
+                                call.crowd,
+                                unused -> new Backlog(next == Stage.IN_LINE ? 1 : LEAST_TURNS, TOLERATED_MICROS))
                         .onJoined();
             }
         }

@@ -79,8 +79,7 @@ final class Dispatcher {
         stages.enter(call, Stage.AWAITING_TURN);
         Turn turn = call.turn != null ? call.turn : new Turn();
         call.turn = turn;
-        turn.onLoss(call.submission(), spot);
-        turn.askedInView = views.latest().time();
+        turn.onLoss(call.submission(), spot, views.latest().time());
         stages.turnRequests.ask(call, turn, spot);
         lines.holdOnly(call, spot);
     }

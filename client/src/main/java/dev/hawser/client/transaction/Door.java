@@ -12,7 +12,7 @@ final class Door {
             "This connection starts transactions faster than the cluster commits them. Slow down, and try again.";
 
     /** That of the calls which wait for room to be sent. */
-    final Backlog backlog = new Backlog(Window.MIN_SIZE);
+    final Backlog backlog = new Backlog(Window.MIN_SIZE, 0);
 
     private final AtomicInteger inProgress = new AtomicInteger();
     private volatile boolean hasQueue;

@@ -113,16 +113,18 @@ final class Sender {
         return nowMicros >= call.deadlineMicros - marginMicros(call);
     }
 
-    /**
-     * Tells whether a call had better leave its queue for a key. Turns go to the oldest, so a queue as long as the deadline
-     * would otherwise give every turn to a call that is too late to use it.
-     */
+    /** Tells whether a call had better leave its queue for a key, which would else serve only those who are too late. */
     boolean isTooLateToWait(Call call, long nowMicros) {
+        if (call.stage == Stage.AWAITING_TURN && call.turn != null) {
+            return call.turn.isGivenUp(nowMicros);
+        }
         return nowMicros >= call.deadlineMicros - 2 * marginMicros(call);
     }
 
-    private long marginMicros(Call call) {
-        long answerMicros = Math.max(LEAST_ANSWER_MICROS, 3 * window.recentMicros());
+    /** Returns how long before its deadline a call must be sent, for the answer to come in time. */
+    long marginMicros(Call call) {
+        long recentMicros = Math.max(window.recentMicros(), connection.probes().roundTripMicros());
+        long answerMicros = Math.max(LEAST_ANSWER_MICROS, 3 * recentMicros);
         return Math.min(answerMicros, (call.deadlineMicros - call.startMicros) / 10);
     }
 

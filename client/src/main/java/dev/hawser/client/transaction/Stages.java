@@ -33,7 +33,7 @@ final class Stages {
         this.connection = connection;
         this.ids = ids;
         sender = new Sender(connection, shortcuts, views, door);
-        turnRequests = new TurnRequests(connection, shortcuts);
+        turnRequests = new TurnRequests(loop, sender, connection, shortcuts);
         crowds = new Crowds(door);
     }
 

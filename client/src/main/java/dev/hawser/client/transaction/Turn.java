@@ -27,7 +27,10 @@ final class Turn {
     private final Map<Claim, ShareHandle> lostOn = new LinkedHashMap<>();
 
     /** Stands in for the rank if the session is lost before a gateway has told it, so that the call keeps its place. */
-    long askedInView;
+    private long askedInView;
+
+    private long givesUpAtMicros;
+    private boolean near;
 
     private List<Claim> claims = List.of();
     private int request;
@@ -38,7 +41,8 @@ final class Turn {
     private boolean usedByLastAttempt;
 
     /** Works out the claims for the next request. */
-    void onLoss(Submission lost, @Nullable Spot spot) {
+    void onLoss(Submission lost, @Nullable Spot spot, long viewTime) {
+        askedInView = viewTime;
         turnsLost += usedByLastAttempt ? 1 : 0;
         usedByLastAttempt = false;
         attemptBytes = lost.message.length;
@@ -59,14 +63,39 @@ final class Turn {
         claims = all.size() <= MAX_CLAIMS ? List.copyOf(all) : widened(all);
     }
 
-    ToGateway.AskTurn ask(Call call, long roundTripMicros) {
+    /**
+     * Makes the next request. Leaders pass it over two margins before the deadline, and the call waits for one more, so a
+     * grant that is on its way is still used.
+     */
+    ToGateway.AskTurn ask(Call call, long nowMicros, long roundTripMicros, long marginMicros) {
         asked = true;
+        near = false;
+        givesUpAtMicros = call.deadlineMicros - marginMicros;
+        long patienceMicros = Math.max(0, givesUpAtMicros - marginMicros - nowMicros);
         held = false;
         // A lease matters only when its holder stalls, so it has slack; but all who queue behind then wait it out.
         // It allows a microsecond for ten bytes.
         long neededMicros = LEAST_LEASE_MICROS + 2 * (call.runMicros + roundTripMicros) + attemptBytes / 10;
         long leaseMicros = Math.min(neededMicros << Math.min(turnsLost, MAX_DOUBLINGS), LONGEST_LEASE_MICROS);
-        return new ToGateway.AskTurn(call.id, ++request, call.rank, leaseMicros, call.options.label(), claims);
+        return new ToGateway.AskTurn(
+                call.id, ++request, call.rank, leaseMicros, patienceMicros, call.options.label(), claims);
+    }
+
+    long standInRank() {
+        return askedInView;
+    }
+
+    boolean isGivenUp(long nowMicros) {
+        return nowMicros >= givesUpAtMicros;
+    }
+
+    /** Notes that a leader has said that the turn is next, and worth polling for. */
+    void onNear() {
+        near = true;
+    }
+
+    boolean wasAnnounced() {
+        return near;
     }
 
     /** Tells whether the grant answers the latest request, and if so begins the turn. */

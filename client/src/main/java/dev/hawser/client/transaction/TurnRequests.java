@@ -2,6 +2,7 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.shortcut.Shortcuts;
+import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ToGateway;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,14 @@ final class TurnRequests {
     /** A shortcut takes a short silence for a failure, so it is no way for a long upload. */
     private static final int MAX_SHORTCUT_BYTES = 64 << 10;
 
+    private final Loop loop;
+    private final Sender sender;
     private final Connection connection;
     private final Shortcuts shortcuts;
 
-    TurnRequests(Connection connection, Shortcuts shortcuts) {
+    TurnRequests(Loop loop, Sender sender, Connection connection, Shortcuts shortcuts) {
+        this.loop = loop;
+        this.sender = sender;
         this.connection = connection;
         this.shortcuts = shortcuts;
     }
@@ -33,7 +38,8 @@ final class TurnRequests {
 
     /** Asks for the turn. The key that the call has lost on, if given, decides the way. */
     void ask(Call call, Turn turn, @Nullable Spot lostOn) {
-        ToGateway.AskTurn ask = turn.ask(call, connection.probes().roundTripMicros());
+        ToGateway.AskTurn ask =
+                turn.ask(call, loop.nowMicros(), connection.probes().roundTripMicros(), sender.marginMicros(call));
         if (lostOn != null && call.submission().message.length <= MAX_SHORTCUT_BYTES) {
             shortcuts.ask(ask, lostOn.share.id(), lostOn.key);
         } else {

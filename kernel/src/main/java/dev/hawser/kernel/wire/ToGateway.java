@@ -97,8 +97,10 @@ public sealed interface ToGateway extends Message {
      *
      * @param request rises with each turn that the id asks for
      * @param leaseMicros how long the process needs, from the gateway's grant until its attempt gets there
+     * @param patienceMicros how long it can wait behind others. If its turn has not come by then, it gets no answer
      */
-    record AskTurn(TxId id, int request, long rank, long leaseMicros, String label, List<Claim> claims)
+    record AskTurn(
+            TxId id, int request, long rank, long leaseMicros, long patienceMicros, String label, List<Claim> claims)
             implements ToGateway {
         @Override
         public void write(ByteWriter out) {
@@ -106,6 +108,7 @@ public sealed interface ToGateway extends Message {
             out.writeVarint(request)
                     .writeVarint(rank)
                     .writeVarint(leaseMicros)
+                    .writeVarint(patienceMicros)
                     .writeString(label)
                     .writeList(claims, Claim::write);
         }
@@ -171,6 +174,7 @@ public sealed interface ToGateway extends Message {
                 new AskTurn(
                         TxId.read(in),
                         in.readInt(),
+                        in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),
                         in.readString(),

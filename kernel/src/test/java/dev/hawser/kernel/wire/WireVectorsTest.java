@@ -81,7 +81,7 @@ class WireVectorsTest {
         messages.put("close", new ToGateway.Close(300));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
-        messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, "move", claims));
+        messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 100, "move", claims));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
         messages.put("resolve", new ToGateway.Resolve(3, ID));
         messages.put("probe", new ToGateway.Probe(128));

@@ -92,13 +92,22 @@ public sealed interface ToGroup extends Message {
      *
      * @param leaseMicros how long the process needs once it has the turn; or 0 if the turn is in several groups, as
      *     only the lane can then tell when it has begun
+     * @param patienceMicros how long it may wait behind others, from when the leader first hears of it
      */
-    record QueueForTurn(int lane, TxId id, int request, long rank, long leaseMicros, String label, List<Claim> claims)
+    record QueueForTurn(
+            int lane,
+            TxId id,
+            int request,
+            long rank,
+            long leaseMicros,
+            long patienceMicros,
+            String label,
+            List<Claim> claims)
             implements ToGroup {
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(5).writeVarint(lane));
-            out.writeVarint(request).writeVarint(rank).writeVarint(leaseMicros);
+            out.writeVarint(request).writeVarint(rank).writeVarint(leaseMicros).writeVarint(patienceMicros);
             out.writeString(label).writeList(claims, Claim::write);
         }
     }
@@ -194,6 +203,7 @@ public sealed interface ToGroup extends Message {
                         in.readInt(),
                         TxId.read(in),
                         in.readInt(),
+                        in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),
                         in.readString(),

@@ -164,7 +164,7 @@ class TurnTakingTest {
         List<Claim> claims = Arrays.stream(shares)
                 .map(share -> new Claim(share.id(), Key.of("k"), Claim.Mode.READ))
                 .toList();
-        asker.say(new ToGateway.AskTurn(id, 1, 0, LEASE_MICROS, "test", claims));
+        asker.say(new ToGateway.AskTurn(id, 1, 0, LEASE_MICROS, Micros.ofSeconds(10), "test", claims));
         return id;
     }
 

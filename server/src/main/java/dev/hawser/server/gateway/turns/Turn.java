@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,6 +36,7 @@ final class Turn {
     private final Routes routes;
     private final Counts counts;
     private final Terms terms;
+    private final Map<Integer, List<Claim>> claimsByGroup;
     private final Consumer<Turn> onEnd;
     private final Map<Integer, Encoded> requests = new TreeMap<>();
     private final Set<Integer> notReady = new TreeSet<>();
@@ -51,29 +53,43 @@ final class Turn {
      * @param bytes what it has taken of its session's budget
      * @param asReader whether it claims keys of a share that its identity may only read
      */
-    record Terms(long rank, long leaseMicros, int bytes, boolean asReader) {}
+    record Terms(long rank, long leaseMicros, long waitsUntilMicros, String label, int bytes, boolean asReader) {}
 
-    Turn(Routes routes, Counts counts, TurnTaker taker, AskTurn ask, Terms terms, Consumer<Turn> onEnd) {
+    Turn(
+            Routes routes,
+            Counts counts,
+            TurnTaker taker,
+            AskTurn ask,
+            Terms terms,
+            Map<Integer, List<Claim>> claimsByGroup,
+            Consumer<Turn> onEnd) {
         this.routes = routes;
         this.counts = counts;
         this.taker = taker;
         this.id = ask.id();
         this.request = ask.request();
         this.terms = terms;
+        this.claimsByGroup = claimsByGroup;
         this.onEnd = onEnd;
     }
 
-    void queue(String label, Map<Integer, List<Claim>> claimsByGroup) {
-        long leaseMicros = claimsByGroup.size() == 1 ? terms.leaseMicros : 0;
-        claimsByGroup.forEach((group, claims) -> {
-            var message = new ToGroup.QueueForTurn(routes.lane(), id, request, terms.rank, leaseMicros, label, claims);
-            requests.put(group, Encoded.of(message, terms.bytes / claimsByGroup.size() + 16));
-        });
+    void queue() {
+        claimsByGroup.keySet().forEach(this::encodeRequest);
         notReady.addAll(requests.keySet());
         if (terms.asReader) {
             taker.readerTurnBegan();
         }
-        askAll();
+        askedAtMicros = routes.loop().nowMicros();
+        requests.forEach(routes::send);
+    }
+
+    private void encodeRequest(int group) {
+        long leaseMicros = claimsByGroup.size() == 1 ? terms.leaseMicros : 0;
+        long patienceMicros = Math.max(0, terms.waitsUntilMicros - routes.loop().nowMicros());
+        List<Claim> claims = Objects.requireNonNull(claimsByGroup.get(group));
+        var message = new ToGroup.QueueForTurn(
+                routes.lane(), id, request, terms.rank, leaseMicros, patienceMicros, terms.label, claims);
+        requests.put(group, Encoded.of(message, terms.bytes / claimsByGroup.size() + 16));
     }
 
     /** Uses the time before the turn to wake the threads that have a part in it. */
@@ -109,12 +125,12 @@ final class Turn {
     }
 
     void leaderChanged(int group) {
-        Encoded message = requests.get(group);
-        if (message != null) {
+        if (requests.containsKey(group)) {
             if (!notReady.isEmpty()) {
                 notReady.add(group);
             }
-            routes.send(group, message);
+            encodeRequest(group);
+            routes.send(group, Objects.requireNonNull(requests.get(group)));
         }
     }
 
@@ -122,19 +138,24 @@ final class Turn {
         if (!granted && isHopeless(nowMicros)) {
             forfeit();
         } else if (nowMicros - askedAtMicros >= REPEAT_MICROS) {
-            askAll();
+            repeat(nowMicros);
         }
+    }
+
+    /** A leader drops a request whose patience has run out, and would take a repeat of it for a new one. */
+    private void repeat(long nowMicros) {
+        askedAtMicros = nowMicros;
+        requests.forEach((group, message) -> {
+            if (nowMicros < terms.waitsUntilMicros || !notReady.contains(group)) {
+                routes.send(group, message);
+            }
+        });
     }
 
     private boolean isHopeless(long nowMicros) {
         return notReady.isEmpty()
                 ? nowMicros - readyAtMicros >= FRAME_PATIENCE_MICROS
                 : notReady.stream().anyMatch(routes::isUnreachable);
-    }
-
-    private void askAll() {
-        askedAtMicros = routes.loop().nowMicros();
-        requests.forEach(routes::send);
     }
 
     /** Ends it unused. The process must hear something: it goes ahead, and its attempt gets the real verdict. */

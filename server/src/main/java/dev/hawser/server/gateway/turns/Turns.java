@@ -32,6 +32,7 @@ public final class Turns {
     private static final long MAX_BYTES = 32 << 20;
     private static final int MAX_LABEL_CHARS = 200;
     private static final long MAX_LEASE_MICROS = Micros.ofSeconds(10);
+    private static final long MAX_PATIENCE_MICROS = Micros.ofSeconds(365L * 24 * 3600);
     private static final long MAX_READER_LEASE_MICROS = Micros.ofMillis(500);
 
     private final Routes routes;
@@ -84,10 +85,12 @@ public final class Turns {
             return false;
         }
         long leaseMicros = Math.min(ask.leaseMicros(), asReader ? MAX_READER_LEASE_MICROS : MAX_LEASE_MICROS);
-        var terms = new Turn.Terms(rank, leaseMicros, bytes, asReader);
-        var turn = new Turn(routes, counts, taker, ask, terms, ended -> turns.remove(ended.id));
+        long untilMicros = routes.loop().nowMicros() + Math.min(ask.patienceMicros(), MAX_PATIENCE_MICROS);
+        String label = ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS));
+        var terms = new Turn.Terms(rank, leaseMicros, untilMicros, label, bytes, asReader);
+        var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> turns.remove(ended.id));
         turns.put(ask.id(), turn);
-        turn.queue(ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS)), claimsByGroup);
+        turn.queue();
         return true;
     }
 

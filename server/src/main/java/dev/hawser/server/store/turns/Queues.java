@@ -78,6 +78,7 @@ final class Queues {
             return false;
         }
         ahead.behind.add(ticket);
+        ticket.hasBeenBehind = true;
         moveTo(Ticket.Stage.BEHIND, ticket);
         if (ahead.stage == Ticket.Stage.BEHIND) {
             onLongQueue.run();

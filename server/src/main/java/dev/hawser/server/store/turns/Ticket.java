@@ -24,7 +24,10 @@ final class Ticket {
     /** Younger tickets that need no second look until this one has left. */
     final List<Ticket> behind = new ArrayList<>();
 
+    private final long queuedAtMicros;
+
     Stage stage = Stage.BEHIND;
+    boolean hasBeenBehind;
     Mailbox lane;
     long renewedAtMicros;
     long grantedAtMicros;
@@ -34,7 +37,13 @@ final class Ticket {
         this.request = request;
         this.lane = lane;
         seniority = new Seniority(request.rank(), request.id());
+        queuedAtMicros = nowMicros;
         renewedAtMicros = nowMicros;
+    }
+
+    /** Tells whether its process is about to give up. One that nobody was ahead of has its turn however late it asked. */
+    boolean hasWaitedTooLong(long nowMicros) {
+        return hasBeenBehind && nowMicros - queuedAtMicros > request.patienceMicros();
     }
 
     List<Claim> claims() {

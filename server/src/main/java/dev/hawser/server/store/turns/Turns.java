@@ -13,6 +13,8 @@ import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
 import dev.hawser.server.store.state.Prepared;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -162,6 +164,7 @@ public final class Turns {
         if (queues.atFront.isEmpty()) {
             return;
         }
+        dropImpatient();
         Set<Seniority> threatened = threatened();
         for (Ticket ticket : List.copyOf(queues.atFront)) {
 
@@ -176,6 +179,21 @@ public final class Turns {
     /** Tells whether time alone could let a turn come. */
     public boolean needsRecheck() {
         return !queues.atFront.isEmpty() || !leases.isEmpty();
+    }
+
+    /**
+     * Passes over those who could no longer use a turn. In a queue as long as the deadline, the oldest ticket is always
+     * about to be withdrawn, and every grant would cross its withdrawal on the way.
+     */
+    private void dropImpatient() {
+        long now = host.nowMicros();
+        Deque<Ticket> candidates = new ArrayDeque<>(queues.atFront);
+        for (Ticket ticket = candidates.poll(); ticket != null; ticket = candidates.poll()) {
+            if (ticket.stage == Ticket.Stage.AT_FRONT && ticket.hasWaitedTooLong(now)) {
+                leave(ticket.request.id(), Integer.MAX_VALUE);
+                candidates.addAll(ticket.behind);
+            }
+        }
     }
 
     private void renew(Ticket ticket, Mailbox lane) {

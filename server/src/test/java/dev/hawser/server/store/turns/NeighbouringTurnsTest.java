@@ -76,7 +76,8 @@ class NeighbouringTurnsTest {
         queuedAtMicros.put(edit.id(), now);
         turns.queue(
                 new Mailbox(1, Mailbox.Kind.LANE, 0),
-                new ToGroup.QueueForTurn(0, edit.id(), 1, edit.rank(), Micros.ofMillis(100), "", Claim.of(edit)));
+                new ToGroup.QueueForTurn(
+                        0, edit.id(), 1, edit.rank(), Micros.ofMillis(100), Long.MAX_VALUE, "", Claim.of(edit)));
     }
 
     private static Key key(int entry) {

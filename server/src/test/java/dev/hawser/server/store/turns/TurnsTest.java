@@ -157,6 +157,22 @@ class TurnsTest {
         assertThat(granted).endsWith(holder.id());
     }
 
+    @Test
+    void thoseWhoseProcessesAreAboutToGiveUpArePassedOver() {
+        Attempt holder = increment();
+        queue(holder, 0);
+        queue(increment(), 1_000);
+        queue(increment(), 2_000);
+        Attempt patient = increment();
+        queue(patient, 4_000);
+        passTime(3_000);
+
+        turns.leave(holder.id(), 1);
+        turns.grantReady();
+
+        assertThat(granted).containsExactly(holder.id(), patient.id());
+    }
+
     private void passTime(long micros) {
         now += micros;
         turns.endOverdue();
@@ -168,9 +184,14 @@ class TurnsTest {
     }
 
     private void queue(Attempt attempt) {
+        queue(attempt, Long.MAX_VALUE);
+    }
+
+    private void queue(Attempt attempt, long patienceMicros) {
         turns.queue(
                 new Mailbox(1, Mailbox.Kind.LANE, 0),
-                new ToGroup.QueueForTurn(0, attempt.id(), 1, attempt.rank(), LEASE_MICROS, "", Claim.of(attempt)));
+                new ToGroup.QueueForTurn(
+                        0, attempt.id(), 1, attempt.rank(), LEASE_MICROS, patienceMicros, "", Claim.of(attempt)));
         turns.grantReady();
     }
 }
