@@ -14,7 +14,7 @@ final class Backoff {
 
     /** Returns how long the next session may wait for its welcome. */
     int patienceTicks(int gateways) {
-        return Math.min(Connection.DEAD_LINK_TICKS + failedSessions / gateways, MAX_WELCOME_TICKS);
+        return Math.min(Session.DEAD_LINK_TICKS + failedSessions / gateways, MAX_WELCOME_TICKS);
     }
 
     /** Counts a failure, and returns how long to wait. That is random, so that a gateway's processes do not return as one. */

@@ -14,6 +14,9 @@ import dev.hawser.kernel.wire.ToProcess;
  * what has arrived meanwhile before it blames the gateway.
  */
 final class Session implements Link.Listener {
+    /** A link that has been silent for this long is dropped: 1.5 s. */
+    static final int DEAD_LINK_TICKS = 6;
+
     /** How much of a large message even a slow link is trusted to carry in a tick. */
     private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
 
@@ -80,7 +83,7 @@ final class Session implements Link.Listener {
     /** Counts a tick, and tells whether the gateway has now been silent for too long. */
     boolean tickAndIsDead() {
         ageTicks++;
-        return ++silentTicks >= (welcomed ? Connection.DEAD_LINK_TICKS + uploadTicks : welcomePatienceTicks);
+        return ++silentTicks >= (welcomed ? DEAD_LINK_TICKS + uploadTicks : welcomePatienceTicks);
     }
 
     void close() {
