@@ -25,7 +25,7 @@ public final class FrameStream {
     private static final long FAR_BEHIND_MICROS = Micros.ofMillis(10);
 
     private final Routes routes;
-    private final Pacer pacer;
+
     private final Outlet outlet;
     private final Counts counts;
     private final ShareSet open = new ShareSet();
@@ -34,6 +34,8 @@ public final class FrameStream {
     private final Cadence cadence;
     private final Probes probes = new Probes();
     private final TimeQueue afterFrames = new TimeQueue();
+    private final FrameMaker maker;
+    private final FrameWriter writer;
 
     private final boolean watches;
     private final Timer beat;
@@ -44,9 +46,7 @@ public final class FrameStream {
     private long viewFromElsewhere;
 
     private boolean stirred;
-    private @Nullable Frame underWay;
     private long probeUnderWay;
-    private boolean stepPosted;
 
     /**
      * Starts with shares of which the process has a copy at the view, and takes over the holds on them.
@@ -62,13 +62,15 @@ public final class FrameStream {
             List<OpenShare> shares,
             boolean watches) {
         this.routes = routes;
-        this.pacer = pacer;
+
         this.outlet = outlet;
         this.counts = counts;
         this.view = view;
         this.joins = new Joins(routes, outlet, open, pacer.beatMicros(), this::stir);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty());
+        this.maker = new FrameMaker(routes, counts, open, joins, hurry, cadence, probes, this::hurry);
+        this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
         shares.forEach(open::add);
         this.watches = watches;
         this.beat = watches ? pacer.onBeat(this::onBeat) : Timer.NONE;
@@ -141,7 +143,7 @@ public final class FrameStream {
     /** Leaves out of later frames what the process already has. The time is the process's own, so no group is asked for it. */
     public void skipTo(long time) {
         viewFromElsewhere = Math.max(viewFromElsewhere, time);
-        if (underWay == null && time > view) {
+        if (!writer.isUnderWay() && time > view) {
             moveOn(time);
             outlet.release();
         }
@@ -197,7 +199,7 @@ public final class FrameStream {
     public void close() {
         beat.cancel();
         hurry.cancel();
-        underWay = null;
+        writer.abandon();
         joins.clear();
         open.clear();
     }
@@ -207,102 +209,27 @@ public final class FrameStream {
             joins.failHopeless();
         }
         outlet.release();
-        if (!joins.isEmpty() || underWay != null || !cadence.canSkipBeat()) {
+        if (!joins.isEmpty() || writer.isUnderWay() || !cadence.canSkipBeat()) {
             advance(true);
         }
     }
 
     private void advance(boolean onBeat) {
-        if (stepPosted || outlet.isCongested()) {
+        if (!writer.canGoOn()) {
             return;
         }
-        if (underWay == null) {
-            underWay = nextFrame(onBeat);
-        }
-        if (underWay != null && underWay.isBulky()) {
-            postStep(underWay);
-        } else {
-            writePart();
-        }
-    }
-
-    private @Nullable Frame nextFrame(boolean onBeat) {
-        boolean hurried = hurry.pursue();
-        if (!hurried && !onBeat && joins.isEmpty()) {
-            return null;
-        }
-        Capture capture = Capture.of(open, view);
-        if (capture == null) {
-            return null;
-        }
-        boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedRound());
-        if (!joined && (joins.holdsViewBack() || !(onBeat || hurried))) {
-            return null;
-        }
-        if (capture.highest() < capture.lowest()) {
-            open.wantIfPast(routes, capture.lowest());
-            return null;
-        }
-        Frame frame = capture.toFrame(open.size() == 0 ? viewWithoutShares() : capture.highest(), counts);
-        if (onBeat && capture.newestEntry() > frame.view()) {
-            fetchHeldBack(capture.newestEntry(), frame);
-        }
-        if (!joined && !hurried && !isWorthSending(frame)) {
-            return null;
-        }
-        probeUnderWay = probes.advance(open, frame.view());
-        return frame;
-    }
-
-    /** Any time would be true, but one that no group has logged could hold up the next open. */
-    private long viewWithoutShares() {
-        return Math.max(view, Math.max(hurry.highest(), routes.hub().loggedTime()));
-    }
-
-    /** One group has entries that another's closed time keeps from the process. */
-    private void fetchHeldBack(long newestEntry, Frame frame) {
-        if (frame.isEmpty()) {
-            // The process has had nothing of this beat, so it need not wait for the next.
-            hurry(newestEntry);
-        } else {
-            open.want(routes, newestEntry);
-        }
-    }
-
-    private boolean isWorthSending(Frame frame) {
-        return !frame.isEmpty() || probes.canAdvance(open, frame.view()) || cadence.hasBeenQuiet();
-    }
-
-    private void writePart() {
-        Frame frame = underWay;
-        if (frame == null) {
-            return;
-        }
-        if (frame.writePart(outlet)) {
-            finish(frame);
-        } else {
-            postStep(frame);
-        }
-    }
-
-    /** Goes on with the frame in a later task, by when the link has the last part and can tell if it is congested. */
-    private void postStep(Frame frame) {
-        stepPosted = true;
-        Runnable step = () -> {
-            stepPosted = false;
-            if (!outlet.isCongested()) {
-                writePart();
+        if (!writer.isUnderWay()) {
+            Frame next = maker.next(view, onBeat);
+            if (next == null) {
+                return;
             }
-        };
-        if (frame.isBulky()) {
-            pacer.inBulkRotation(step);
-        } else {
-            routes.loop().execute(step);
+            probeUnderWay = probes.advance(open, next.view());
+            writer.begin(next);
         }
+        writer.goOn();
     }
 
     private void finish(Frame frame) {
-        underWay = null;
         cadence.onFrame();
         counts.frames++;
         outlet.send(new FrameEnd(frame.view(), probeUnderWay));

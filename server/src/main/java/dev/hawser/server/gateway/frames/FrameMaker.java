@@ -1,0 +1,83 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Routes;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a session gets a frame now, and how far it reaches. */
+final class FrameMaker {
+    private final Routes routes;
+    private final Counts counts;
+    private final ShareSet open;
+    private final Joins joins;
+    private final Hurry hurry;
+    private final Cadence cadence;
+    private final Probes probes;
+    private final LongConsumer hurryTo;
+
+    /** The consumer is given a time that a frame should reach without waiting for the next beat. */
+    FrameMaker(
+            Routes routes,
+            Counts counts,
+            ShareSet open,
+            Joins joins,
+            Hurry hurry,
+            Cadence cadence,
+            Probes probes,
+            LongConsumer hurryTo) {
+        this.routes = routes;
+        this.counts = counts;
+        this.open = open;
+        this.joins = joins;
+        this.hurry = hurry;
+        this.cadence = cadence;
+        this.probes = probes;
+        this.hurryTo = hurryTo;
+    }
+
+    /** Returns the frame that follows the view, or null if none is due or can be made yet. */
+    @Nullable
+    Frame next(long view, boolean onBeat) {
+        boolean hurried = hurry.pursue();
+        if (!hurried && !onBeat && joins.isEmpty()) {
+            return null;
+        }
+        Capture capture = Capture.of(open, view);
+        if (capture == null) {
+            return null;
+        }
+        boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedRound());
+        if (!joined && (joins.holdsViewBack() || !(onBeat || hurried))) {
+            return null;
+        }
+        if (capture.highest() < capture.lowest()) {
+            open.wantIfPast(routes, capture.lowest());
+            return null;
+        }
+        Frame frame = capture.toFrame(open.size() == 0 ? viewWithoutShares(view) : capture.highest(), counts);
+        if (onBeat && capture.newestEntry() > frame.view()) {
+            fetchHeldBack(capture.newestEntry(), frame);
+        }
+        return joined || hurried || isWorthSending(frame) ? frame : null;
+    }
+
+    /** Any time would be true, but one that no group has logged could hold up the next open. */
+    private long viewWithoutShares(long view) {
+        return Math.max(view, Math.max(hurry.highest(), routes.hub().loggedTime()));
+    }
+
+    /** One group has entries that another's closed time keeps from the process. */
+    private void fetchHeldBack(long newestEntry, Frame frame) {
+        if (frame.isEmpty()) {
+            // The process has had nothing of this beat, so it need not wait for the next.
+            hurryTo.accept(newestEntry);
+        } else {
+            open.want(routes, newestEntry);
+        }
+    }
+
+    private boolean isWorthSending(Frame frame) {
+        return !frame.isEmpty() || probes.canAdvance(open, frame.view()) || cadence.hasBeenQuiet();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.gateway.lane.Outlet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a session's frame a part at a time, as its link takes them and the lane's other sessions leave time. */
+final class FrameWriter {
+    private final Loop loop;
+    private final Pacer pacer;
+    private final Outlet outlet;
+    private final Consumer<Frame> onWritten;
+    private @Nullable Frame underWay;
+    private boolean stepPosted;
+
+    FrameWriter(Loop loop, Pacer pacer, Outlet outlet, Consumer<Frame> onWritten) {
+        this.loop = loop;
+        this.pacer = pacer;
+        this.outlet = outlet;
+        this.onWritten = onWritten;
+    }
+
+    boolean isUnderWay() {
+        return underWay != null;
+    }
+
+    boolean canGoOn() {
+        return !stepPosted && !outlet.isCongested();
+    }
+
+    void begin(Frame frame) {
+        underWay = frame;
+    }
+
+    void goOn() {
+        if (underWay != null && underWay.isBulky()) {
+            postStep(underWay);
+        } else {
+            writePart();
+        }
+    }
+
+    void abandon() {
+        underWay = null;
+    }
+
+    private void writePart() {
+        Frame frame = underWay;
+        if (frame == null) {
+            return;
+        }
+        if (frame.writePart(outlet)) {
+            underWay = null;
+            onWritten.accept(frame);
+        } else {
+            postStep(frame);
+        }
+    }
+
+    /** Goes on with the frame in a later task, by when the link has the last part and can tell if it is congested. */
+    private void postStep(Frame frame) {
+        stepPosted = true;
+        Runnable step = () -> {
+            stepPosted = false;
+            if (!outlet.isCongested()) {
+                writePart();
+            }
+        };
+        if (frame.isBulky()) {
+            pacer.inBulkRotation(step);
+        } else {
+            loop.execute(step);
+        }
+    }
+}
