@@ -115,10 +115,10 @@ final class CheckpointReceiver {
         Transfer current = transfer;
         if (current == null
                 || current.piecesBeingWritten > 0
-                || context.awakeMicros() - current.progressAtMicros < context.settings.electionTimeoutMicros()) {
+                || context.listenedMicros() - current.progressAtMicros < context.settings.electionTimeoutMicros()) {
             return;
         }
-        current.progressAtMicros = context.awakeMicros();
+        current.progressAtMicros = context.listenedMicros();
         if (++current.retries > MAX_RETRIES) {
             current.download.cancel();
             transfer = null;
@@ -128,7 +128,7 @@ final class CheckpointReceiver {
     }
 
     private void advance(Transfer current) {
-        current.progressAtMicros = context.awakeMicros();
+        current.progressAtMicros = context.listenedMicros();
         current.retries = 0;
         int windowPieces = current.hurried ? HURRIED_WINDOW_PIECES : WINDOW_PIECES;
         while (current.nextOffset < current.sizeBytes

@@ -125,7 +125,7 @@ final class Checkpointer {
         if (fetch.index() != newest.index() || piecesBeingRead >= MAX_PIECES_BEING_READ) {
             return;
         }
-        servingUntilMicros = context.awakeMicros() + SERVING_TIMEOUTS * context.settings.electionTimeoutMicros();
+        servingUntilMicros = context.listenedMicros() + SERVING_TIMEOUTS * context.settings.electionTimeoutMicros();
         piecesBeingRead++;
         Consumer<Message> sender = context.sender(from);
         files.readPiece(
@@ -154,7 +154,7 @@ final class Checkpointer {
         if (log.room() <= maxEntries * 3 / 4) {
             return true;
         }
-        if (context.awakeMicros() < servingUntilMicros && !spoiled) {
+        if (context.listenedMicros() < servingUntilMicros && !spoiled) {
             return logBytes() >= SERVING_LOG_FACTOR * thresholdBytes();
         }
         return wanted || entries >= fraction * maxEntries || logBytes() >= fraction * thresholdBytes();

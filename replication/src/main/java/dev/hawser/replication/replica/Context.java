@@ -26,7 +26,7 @@ final class Context {
 
     private boolean mayBeNew;
     private boolean rejoining = true;
-    private long awakeMicros;
+    private long listenedMicros;
     private long lastTickMicros;
     private Runnable settle = () -> {};
     private boolean stopped;
@@ -74,13 +74,13 @@ final class Context {
     }
 
     /** Returns the time that this replica has been able to listen. Its own pauses are not the others' silence. */
-    long awakeMicros() {
-        return awakeMicros;
+    long listenedMicros() {
+        return listenedMicros;
     }
 
     void tick() {
         long now = loop.nowMicros();
-        awakeMicros += Math.min(now - lastTickMicros, 2 * tickMicros());
+        listenedMicros += Math.min(now - lastTickMicros, 2 * tickMicros());
         lastTickMicros = now;
     }
 

@@ -40,11 +40,11 @@ final class Election {
     }
 
     void heardFrom(int server) {
-        heardAtMicros.put(server, context.awakeMicros());
+        heardAtMicros.put(server, context.listenedMicros());
     }
 
     List<Integer> silentVoters() {
-        long sinceMicros = context.awakeMicros() - 2 * timeoutMicros();
+        long sinceMicros = context.listenedMicros() - 2 * timeoutMicros();
         return raft.members().voters().stream()
                 .filter(voter ->
                         voter != context.self && heardAtMicros.getOrDefault(voter, Long.MIN_VALUE) < sinceMicros)
@@ -61,7 +61,7 @@ final class Election {
             }
             rank += voter == raft.leader() ? 0 : 1;
         }
-        deadlineMicros = context.awakeMicros() + timeoutMicros() + rank * context.settings.heartbeatMicros();
+        deadlineMicros = context.listenedMicros() + timeoutMicros() + rank * context.settings.heartbeatMicros();
         if (raft.leader() != 0) {
             lostInARow = 0;
         }
@@ -70,14 +70,14 @@ final class Election {
     void onStepDown() {
         // Having given up of its own accord, in its own term, it is the best candidate for a unanimous election.
         if (context.log.state().votedFor() == context.self) {
-            deadlineMicros = context.awakeMicros();
+            deadlineMicros = context.listenedMicros();
         } else {
             waitForLeader();
         }
     }
 
     void tick() {
-        long now = context.awakeMicros();
+        long now = context.listenedMicros();
         if (votesBeingSynced > 0) {
             return;
         }
@@ -123,7 +123,7 @@ final class Election {
         if (envelope.term() > raft.term()) {
             raft.follow(envelope.term());
             if (tally.ballot() == Ballot.POLL) {
-                deadlineMicros = context.awakeMicros();
+                deadlineMicros = context.listenedMicros();
             }
             tally = null;
         } else if (vote.granted()) {
@@ -171,13 +171,13 @@ final class Election {
     private void stand(Ballot ballot) {
         raft.stand();
         Tally round = begin(ballot);
-        long startMicros = context.awakeMicros();
+        long startMicros = context.listenedMicros();
         afterSyncingVote(() -> {
             if (round.equals(tally)) {
                 // The voters' disks are likely as slow as this one.
-                long syncMicros = context.awakeMicros() - startMicros;
+                long syncMicros = context.listenedMicros() - startMicros;
                 long patienceMicros = (timeoutMicros() / 2) << Math.min(lostInARow++, MAX_DOUBLINGS);
-                deadlineMicros = context.awakeMicros()
+                deadlineMicros = context.listenedMicros()
                         + 2 * syncMicros
                         + patienceMicros
                         + context.loop.random().nextLong(patienceMicros);
@@ -198,7 +198,7 @@ final class Election {
     }
 
     private void canvass(Tally round) {
-        askedAtMicros = context.awakeMicros();
+        askedAtMicros = context.listenedMicros();
         round.grant(context.self, context.incarnation, context.isRejoining());
         var request = new Message.VoteRequest(
                 round.round(), round.ballot(), raft.log().last());

@@ -41,7 +41,7 @@ final class Follower {
         this.context = context;
         this.raft = raft;
         this.server = server;
-        this.heardAtMicros = context.awakeMicros();
+        this.heardAtMicros = context.listenedMicros();
     }
 
     /** Tells whether its acknowledgements count, as is presumed until it answers. */
@@ -58,7 +58,7 @@ final class Follower {
     }
 
     boolean wasHeardWithin(long micros) {
-        return context.awakeMicros() - heardAtMicros <= micros;
+        return context.listenedMicros() - heardAtMicros <= micros;
     }
 
     /** Tells whether it lives, votes, and keeps up to within a few entries. */
@@ -83,7 +83,7 @@ final class Follower {
      * @param electedLeader whether this incarnation took part in a unanimous election of this leader
      */
     void onHeard(Envelope envelope, boolean electedLeader) {
-        heardAtMicros = context.awakeMicros();
+        heardAtMicros = context.listenedMicros();
         boolean restarted = incarnation != null && incarnation != envelope.incarnation();
         if (incarnation == null || restarted) {
             incarnation = envelope.incarnation();
@@ -132,14 +132,14 @@ final class Follower {
     void send(Message.Append append) {
         long afterIndex = append.previous().index();
         long lastIndex = afterIndex + append.entries().size();
-        flight = new Flight(append.sequence(), afterIndex, lastIndex, context.awakeMicros());
+        flight = new Flight(append.sequence(), afterIndex, lastIndex, context.listenedMicros());
         toldCommitIndex = Math.min(append.commitIndex(), lastIndex);
         transmit(append);
     }
 
     /** Offers a checkpoint, or with none to offer yet, arranges to be asked again. */
     void offer(long sequence, @Nullable StoredCheckpoint checkpoint) {
-        flight = new Flight(sequence, ackedIndex, Long.MAX_VALUE, context.awakeMicros());
+        flight = new Flight(sequence, ackedIndex, Long.MAX_VALUE, context.listenedMicros());
         resends = 0;
         if (checkpoint != null) {
             transmit(new Message.Offer(
@@ -173,7 +173,7 @@ final class Follower {
     }
 
     void tick() {
-        long now = context.awakeMicros();
+        long now = context.listenedMicros();
         long heartbeatMicros = context.settings.heartbeatMicros();
         // Only a follower that has answered since gets the entries again. A dead one gets nothing but beats.
         if (flight != null
@@ -208,7 +208,7 @@ final class Follower {
     }
 
     private void transmit(Message message) {
-        sentAtMicros = context.awakeMicros();
+        sentAtMicros = context.listenedMicros();
         context.send(server, message);
     }
 }

@@ -61,9 +61,13 @@ final class Following {
     }
 
     /** Answers the last offer again, now that a checkpoint has arrived, so that the leader goes on at once. */
-    void answerOffer(Following offered) {
-        if (offered.lastOffer != null && offered.lastOffer.term() == raft.term()) {
-            receive(offered.lastOfferFrom, offered.lastOffer);
+    void answerOffer() {
+        answerOfferMadeTo(this);
+    }
+
+    void answerOfferMadeTo(Following earlier) {
+        if (earlier.lastOffer != null && earlier.lastOffer.term() == raft.term()) {
+            receive(earlier.lastOfferFrom, earlier.lastOffer);
         }
     }
 

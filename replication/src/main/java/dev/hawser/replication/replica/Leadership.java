@@ -73,7 +73,7 @@ final class Leadership implements Raft.Sender {
                 && !raft.isChangingMembers()) {
             successor = server;
             successorAsked = false;
-            handoverEndMicros = context.awakeMicros() + context.settings.electionTimeoutMicros();
+            handoverEndMicros = context.listenedMicros() + context.settings.electionTimeoutMicros();
         }
     }
 
@@ -136,10 +136,10 @@ final class Leadership implements Raft.Sender {
         followers.values().forEach(Follower::tick);
         committedTwoTicksAgo = committedAtTick;
         committedAtTick = raft.commitIndex();
-        if (context.awakeMicros() >= handoverEndMicros) {
+        if (context.listenedMicros() >= handoverEndMicros) {
             successor = 0;
         }
-        if (context.awakeMicros() - syncedAtMicros > STUCK_DISK_TIMEOUTS * context.settings.electionTimeoutMicros()
+        if (context.listenedMicros() - syncedAtMicros > STUCK_DISK_TIMEOUTS * context.settings.electionTimeoutMicros()
                 && raft.commitIndex() > syncedIndex) {
             // The followers commit without this server's disk only until the window is full.
             raft.members().voters().forEach(this::handOver);
@@ -159,7 +159,7 @@ final class Leadership implements Raft.Sender {
         drain();
         Position last = raft.log().last();
         if (last.index() > writtenIndex) {
-            syncedAtMicros = writtenIndex == syncedIndex ? context.awakeMicros() : syncedAtMicros;
+            syncedAtMicros = writtenIndex == syncedIndex ? context.listenedMicros() : syncedAtMicros;
             writtenIndex = last.index();
             context.whenSynced(() -> onSynced(last.index()));
         }
@@ -189,7 +189,7 @@ final class Leadership implements Raft.Sender {
     private void onSynced(long index) {
         if (!ended) {
             syncedIndex = index;
-            syncedAtMicros = context.awakeMicros();
+            syncedAtMicros = context.listenedMicros();
             commit();
         }
     }

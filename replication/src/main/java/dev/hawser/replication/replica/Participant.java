@@ -48,7 +48,7 @@ final class Participant {
                 entries,
                 context.log,
                 context.settings,
-                context::awakeMicros,
+                context::listenedMicros,
                 applier::add);
         election = new Election(context, raft, this::lead);
         following = new Following(context, raft, election, receiver, stop);
@@ -81,13 +81,13 @@ final class Participant {
 
     void adopt(StoredCheckpoint checkpoint) {
         checkpointer.adopt(checkpoint);
-        following.answerOffer(following);
+        following.answerOffer();
     }
 
     /** Takes over from the retired participant. */
     void succeed(Participant earlier) {
         election.waitForLeader();
-        following.answerOffer(earlier.following);
+        following.answerOfferMadeTo(earlier.following);
     }
 
     void retire() {

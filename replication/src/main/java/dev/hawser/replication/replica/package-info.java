@@ -1,5 +1,5 @@
 /**
- * A running replica. {@link dev.hawser.replication.replica.RaftReplica} routes messages and ticks to its parts, each of
+ * A running replica. Its {@code Participant} routes messages and ticks to its parts, each of
  * which does one job on the replica's loop. docs/replication.md tells how they fit.
  */
 @NullMarked

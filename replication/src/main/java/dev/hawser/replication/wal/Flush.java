@@ -23,7 +23,7 @@ record Flush(int version, long sequence, int offset, Slice payload) {
     }
 
     /** Fills in the header, for which the bytes have room before the payload. */
-    static ByteBuffer seal(Slice bytes, long segment, long offset, long sequence) {
+    static ByteBuffer withHeader(Slice bytes, long segment, long offset, long sequence) {
         byte[] array = bytes.array();
         int length = bytes.length() - HEADER_BYTES;
         ByteBuffer flush = ByteBuffer.wrap(array, 0, bytes.length());

@@ -205,7 +205,7 @@ public final class WriteAheadLog {
     }
 
     private void append(Disk.File to, Slice bytes, List<LogRecord> records) throws IOException {
-        to.write(offset, Flush.seal(bytes, segments.newestNumber(), offset, ++sequence));
+        to.write(offset, Flush.withHeader(bytes, segments.newestNumber(), offset, ++sequence));
         to.sync();
         offset += bytes.length();
         segments.add(records, bytes.length());
