@@ -1,4 +1,4 @@
-package dev.hawser.client;
+package dev.hawser.kernel.testing;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -8,8 +8,8 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** A loop whose clock moves only when a test says so. */
-final class ManualLoop implements Loop {
+/** A loop whose clock moves only when a test says so. Other modules' tests get it from the kernel's test jar. */
+public final class ManualLoop implements Loop {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atMicros).thenComparingLong(Task::number));
     private final RandomGenerator random = new SplittableRandom(7);
@@ -40,11 +40,11 @@ final class ManualLoop implements Loop {
         return random;
     }
 
-    void settle() {
+    public void settle() {
         passMillis(0);
     }
 
-    void passMillis(long millis) {
+    public void passMillis(long millis) {
         long end = nowMicros + Micros.ofMillis(millis);
         while (!tasks.isEmpty() && tasks.element().atMicros <= Math.max(end, nowMicros)) {
             Task task = tasks.remove();
@@ -55,7 +55,7 @@ final class ManualLoop implements Loop {
     }
 
     /** Moves the clock without running anything, as when the process is stopped or a task is slow. */
-    void freezeMillis(long millis) {
+    public void freezeMillis(long millis) {
         nowMicros += Micros.ofMillis(millis);
     }
 }

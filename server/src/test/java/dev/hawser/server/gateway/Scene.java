@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.testing.ManualLoop;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -76,11 +77,11 @@ final class Scene implements Mesh {
 
     /** Lets all happen that takes no time, and so needs no timer. */
     void settle() {
-        loop.runFor(0);
+        loop.settle();
     }
 
     void runMillis(long millis) {
-        loop.runFor(Micros.ofMillis(millis));
+        loop.passMillis(millis);
     }
 
     /** Connects a process and opens the shares. */

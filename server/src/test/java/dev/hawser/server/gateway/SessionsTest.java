@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.Hello;
@@ -67,7 +66,7 @@ class SessionsTest {
     @Test
     void aGatewayThatWasPausedBlamesNobody() {
         ScriptedProcess process = scene.process(scene.yard);
-        scene.loop.pauseFor(Micros.ofSeconds(30));
+        scene.loop.freezeMillis(30_000);
         scene.runMillis(500);
         assertThat(process.closed).isFalse();
         assertThat(process.take(Pulse.class))

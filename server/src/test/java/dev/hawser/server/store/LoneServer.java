@@ -1,0 +1,57 @@
+package dev.hawser.server.store;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Roster;
+import java.util.List;
+
+/** A cluster of one server, which hands whatever is sent to the mailbox that was opened last. */
+public final class LoneServer implements Mesh, Roster {
+    public static final int ID = 2;
+
+    private Receiver opened = (from, message) -> {};
+
+    public GroupContext contextOn(Loop loop) {
+        var clock = new ClusterClock(loop::nowMicros);
+        return new GroupContext(
+                1,
+                loop,
+                new Courier(this, loop, clock),
+                clock,
+                new Leaders(loop::nowMicros),
+                this,
+                StoreSettings.DEFAULT);
+    }
+
+    @Override
+    public int self() {
+        return ID;
+    }
+
+    @Override
+    public void send(Mailbox to, byte[] message) {
+        opened.receive(ID, message);
+    }
+
+    @Override
+    public void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver) {
+        opened = receiver;
+    }
+
+    @Override
+    public void close(Mailbox.Kind kind, int number) {}
+
+    @Override
+    public List<Integer> servers() {
+        return List.of(ID);
+    }
+
+    @Override
+    public int groupCount() {
+        return 2;
+    }
+}
