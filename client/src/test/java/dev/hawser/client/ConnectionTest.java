@@ -23,7 +23,9 @@ class ConnectionTest extends ClientStory {
 
         ToGateway.Hello hello = reconnect();
 
-        assertThat(hello).isEqualTo(new ToGateway.Hello(1, ScriptedGateway.CLUSTER, "", 100, List.of(YARD, BERTH)));
+        assertThat(hello)
+                .isEqualTo(
+                        new ToGateway.Hello(ToGateway.VERSION, ScriptedGateway.CLUSTER, "", 100, List.of(YARD, BERTH)));
         assertThat(gateway.dialled).containsExactlyInAnyOrder("a:1", "b:1");
         assertThat(gateway.take(ToGateway.ListShares.class).request()).isEqualTo(request);
         gateway.send(new ToProcess.ShareNames(request, List.of("yard")));

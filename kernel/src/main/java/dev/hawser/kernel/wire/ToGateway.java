@@ -10,7 +10,7 @@ import java.util.List;
 
 /** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
 public sealed interface ToGateway extends Message {
-    int VERSION = 1;
+    int VERSION = 2;
 
     /**
      * Starts a session.

@@ -24,7 +24,9 @@ public final class DirectoryFile {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
     private static final List<String> NAMES = List.of("directory.a", "directory.b");
     private static final int MAGIC = 0x48574452;
+    /** Stands for the formats of the whole data folder, as this file is the first that a server reads. */
     private static final int FORMAT = 3;
+
     private static final int HEADER_BYTES = 12;
     private static final int MAX_BYTES = 64 << 20;
 
@@ -80,7 +82,8 @@ public final class DirectoryFile {
         }
         if (bytes.getInt(4) != FORMAT) {
             throw new IOException(
-                    "the file %s has format %d, and this release reads format %d; use the release that wrote it"
+                    ("the file %s has format %d, and this release reads format %d. Start the release that wrote it, and carry the data"
+                                    + " over by backup and restore: see 'Upgrading' in docs/operations.md")
                             .formatted(name, bytes.getInt(4), FORMAT));
         }
         return Directory.read(new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES));

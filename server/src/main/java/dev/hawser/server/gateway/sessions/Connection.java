@@ -119,7 +119,8 @@ final class Connection implements Link.Listener {
         if (hello.version() != ToGateway.VERSION) {
             return new Problem(
                     Code.WRONG_VERSION,
-                    "the client speaks version " + hello.version() + " and the gateway " + ToGateway.VERSION);
+                    "the client speaks protocol version %d, and the gateway %d: use the client library of the servers' release"
+                            .formatted(hello.version(), ToGateway.VERSION));
         }
         long cluster = services.catalog().cluster();
         if (hello.cluster() != 0 && cluster != 0 && hello.cluster() != cluster) {

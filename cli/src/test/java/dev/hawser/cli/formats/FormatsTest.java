@@ -1,0 +1,140 @@
+package dev.hawser.cli.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Doubt;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.store.state.Applier;
+import dev.hawser.server.store.state.Batch;
+import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.GroupCheckpoint;
+import dev.hawser.server.store.state.GroupState;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Fails when a format changes and its version does not. Two releases would then take each other's bytes for their own,
+ * instead of refusing them. {@code docs/format-versions.txt} has the fingerprint of each version.
+ */
+class FormatsTest {
+    private static final Path VERSIONS = Path.of("../docs/format-versions.txt");
+
+    @Test
+    void betweenAProcessAndAGateway() throws Exception {
+        var fingerprint = new Fingerprint()
+                .specimensOf("kernel.wire.ToGateway", "kernel.wire.ToProcess", "kernel.objects.LogEntry")
+                .bytes(Specimens.of(Doubt.class).stream().map(Doubt::toObject).toList());
+        assertUnchanged("client", "kernel.wire.ToGateway", "VERSION", fingerprint);
+    }
+
+    @Test
+    void betweenServers() throws Exception {
+        var fingerprint = replicated()
+                .specimensOf(
+                        "server.host.mesh.Greeting",
+                        "replication.message.Envelope",
+                        "server.peers.ToGroup",
+                        "server.peers.ToHub",
+                        "server.peers.ToLane",
+                        "server.peers.ToServer");
+        assertUnchanged("peers", "server.host.mesh.Greeting", "VERSION", fingerprint);
+    }
+
+    /** The directory's file is the first that a server reads, so its version stands for the whole folder. */
+    @Test
+    void inADataFolder() throws Exception {
+        var fingerprint = replicated().specimensOf("replication.wal.LogRecord").bytes(List.of(flush()));
+        assertUnchanged("folder", "server.directory.copy.DirectoryFile", "FORMAT", fingerprint);
+    }
+
+    @Test
+    void inABackup() throws Exception {
+        var fingerprint = new Fingerprint().specimensOf("cli.backup.Manifest", "cli.backup.Block");
+        assertUnchanged("backup", "cli.backup.BackupFile", "FORMAT", fingerprint);
+    }
+
+    private static void assertUnchanged(String format, String className, String constant, Fingerprint fingerprint)
+            throws Exception {
+        Field field = Class.forName("dev.hawser." + className).getDeclaredField(constant);
+        field.setAccessible(true);
+        int version = field.getInt(null);
+        String prefix = format + " " + version + " ";
+        List<String> known = Files.readAllLines(VERSIONS).stream()
+                .filter(line -> line.startsWith(prefix))
+                .toList();
+        assertThat(known)
+                .withFailMessage("Add the line '%s%s' to %s", prefix, fingerprint, VERSIONS)
+                .isNotEmpty();
+        assertThat(known)
+                .withFailMessage(
+                        "The format '%s' has changed. Raise %s.%s, and run this test again",
+                        format, className, constant)
+                .containsExactly(prefix + fingerprint);
+    }
+
+    /** Logs and checkpoints are both saved and sent to other servers. */
+    private static Fingerprint replicated() throws ReflectiveOperationException {
+        return new Fingerprint()
+                .specimensOf(
+                        "server.directory.group.Request",
+                        "server.store.state.Command",
+                        "replication.checkpoint.CheckpointHeader")
+                .bytes(List.of(Batch.header(300, 200).toArray()))
+                .bytes(feedAndCheckpointOfAGroup());
+    }
+
+    /** The group has objects, a delete, a commit, a no, a fence, and attempts that are prepared and parked. */
+    private static List<byte[]> feedAndCheckpointOfAGroup() {
+        byte[] object = Counter.holding(1);
+        Attempt parked = attempt(4, new Change.Put(Key.of("d"), object));
+        List<Command> commands = List.of(
+                new Command.Validate(
+                        List.of(1),
+                        attempt(1, new Change.Put(Key.of("a"), object), new Change.Put(Key.of("b"), object)),
+                        false),
+                new Command.Validate(List.of(1), attempt(2, new Change.Delete(Key.of("a"))), false),
+                new Command.Validate(List.of(1, 2), attempt(3, new Change.Add(Key.of("c"), 5)), false),
+                new Command.Validate(List.of(1, 2), parked, false),
+                new Command.Park(AttemptId.of(parked)),
+                new Command.Deny(AttemptId.of(attempt(5)), Denial.of(Denial.Reason.ABANDONED)),
+                new Command.Fence(attempt(6).id()));
+        var state = new GroupState(0);
+        List<byte[]> pieces = new ArrayList<>();
+        for (Command command : commands) {
+            var batch = new Batch(state.last() + 1_000, 0, List.of(command));
+            pieces.add(Applier.apply(state, state.index() + 1, batch).step().entries());
+        }
+        var checkpoint = new GroupCheckpoint(state, 1 << 10);
+        for (byte[] chunk = checkpoint.nextChunk(); chunk != null; chunk = checkpoint.nextChunk()) {
+            pieces.add(chunk);
+        }
+        return pieces;
+    }
+
+    private static Attempt attempt(long birth, Write... writes) {
+        var part = new Part(1, List.of(), List.of(), List.of(writes));
+        return new Attempt(new TxId(3, 4, birth), 1, birth, 0, 0, List.of(part));
+    }
+
+    private static byte[] flush() throws ReflectiveOperationException {
+        Method seal = Class.forName("dev.hawser.replication.wal.Flush")
+                .getDeclaredMethod("seal", Slice.class, long.class, long.class, long.class);
+        seal.setAccessible(true);
+        return ((ByteBuffer) seal.invoke(null, Slice.of(new byte[64]), 1, 2, 3)).array();
+    }
+}
