@@ -41,7 +41,8 @@ import picocli.CommandLine.Spec;
         subcommands = MergeCommand.class,
         description = {
             "Run a reference workload, check it, and report its speed.",
-            "Without --connect it starts a local cluster, and removes it afterwards. It exits with 1 on any violation."
+            "Without --connect it starts a local cluster, and removes it afterwards. It exits with 1 on any violation.",
+            "SIGUSR1 ends the load early, and the checks and the report follow as usual."
         })
 public final class BenchCommand implements Callable<Integer> {
     private static final int HOT_WRITERS = 400;
@@ -122,7 +123,7 @@ public final class BenchCommand implements Callable<Integer> {
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(
                         plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log);
-                return report.publish(List.of(part.run()), out);
+                return report.publish(List.of(run(part, plan, log)), out);
             }
         }
         if (remote.loadOnly) {
@@ -132,8 +133,18 @@ public final class BenchCommand implements Callable<Integer> {
             }
         }
         var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
-        PartResult result = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log).run();
+        PartResult result =
+                run(new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log), plan, log);
         return plan.parts() == 1 && remote.result == null ? report.publish(List.of(result), out) : save(result, log);
+    }
+
+    private static PartResult run(Part part, Plan plan, ProgressLog log) {
+        // Faults are timed by the planned length, and parts must agree on it.
+        Runnable onSignal = plan.fault() == null && plan.parts() == 1
+                ? part::endEarly
+                : () -> log.onNews("A run with a fault, or in parts, cannot be ended early");
+        EndSignal.handleWith(onSignal);
+        return part.run();
     }
 
     private int save(PartResult result, ProgressLog log) throws IOException {
@@ -164,7 +175,7 @@ public final class BenchCommand implements Callable<Integer> {
         require(remote.parts() == 1 || (!isLocal && remote.run != null), "--part needs --connect and --run");
         require(!remote.loadOnly || !isLocal, "--load-only needs --connect");
         require(
-                isLocal || (fault != Plan.Fault.FREEZE_SERVER && fault != Plan.Fault.KILL_SERVER),
+                isLocal || fault == null || !fault.strikesServers(),
                 "--fault " + fault + " needs a local cluster. With --connect, strike the server on its own machine");
         require(kind == Plan.Kind.PEAK || fault != Plan.Fault.OVERLOAD, "--fault overload needs the open loop of peak");
         var plan = new Plan(

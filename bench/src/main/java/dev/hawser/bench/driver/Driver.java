@@ -34,6 +34,7 @@ final class Driver {
     private final List<Actor> actors = new ArrayList<>();
     private final Pacer pacer;
     private CompletableFuture<?> pacing = CompletableFuture.completedFuture(null);
+    private @Nullable Timetable timetable;
     private @Nullable Relay relay;
     private @Nullable Sender sender;
 
@@ -52,6 +53,7 @@ final class Driver {
             case START -> start(Timetable.of(assignment.plan(), step.nanos()));
             case REPORT_PROGRESS -> answer = Objects.requireNonNull(sender).progress();
             case CHANGE_RATE -> pacer.changeRate(assignment.plan().rate() * step.factor());
+            case END_EARLY -> Objects.requireNonNull(timetable).endAt(step.nanos());
             case CUT_CONSOLES -> Objects.requireNonNull(relay).cutAll();
             case CATCH_UP -> answer = catchUp(step.nanos());
             case DRAIN -> {
@@ -88,6 +90,7 @@ final class Driver {
     }
 
     private void start(Timetable timetable) {
+        this.timetable = timetable;
         var sightings = new Sightings(board, workload);
         sender = new Sender(timetable, workload.isOpenLoop(), measurements, sightings);
         if (assignment.idle()) {

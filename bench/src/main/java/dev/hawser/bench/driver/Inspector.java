@@ -41,8 +41,7 @@ final class Inspector {
         Waits.thread("bench-inspector").execute(() -> {
             RandomGenerator random = ThreadLocalRandom.current();
             long dueNanos = timetable.startNanos() + random.nextLong(gapNanos);
-            while (dueNanos < timetable.endNanos()) {
-                Waits.until(dueNanos);
+            while (timetable.await(dueNanos)) {
                 long cpuBeforeNanos = THREADS.getCurrentThreadCpuTime();
                 sample(actors.get(random.nextInt(actors.size())));
                 dueNanos += Math.max(gapNanos, (THREADS.getCurrentThreadCpuTime() - cpuBeforeNanos) * REST_PER_WORK);

@@ -62,16 +62,18 @@ final class Pacer {
     }
 
     private void run(Timetable timetable) {
-        long lengthNanos = timetable.endNanos() - timetable.startNanos();
-        for (Due due = agenda.poll(); due != null && due.nanos < lengthNanos; due = agenda.poll()) {
+
+        for (Due due = agenda.poll();
+                due != null && timetable.await(timetable.startNanos() + due.nanos);
+                due = agenda.poll()) {
             long dueNanos = timetable.startNanos() + due.nanos;
-            Waits.until(dueNanos);
+
             if (timetable.measures(dueNanos)) {
                 measurements.generatorLateness.recordNanos(System.nanoTime() - dueNanos);
             }
             due.task.run(due.random.split(), dueNanos);
             agenda.add(new Due(due.nanos + due.gapNanos.getAsLong(), due.gapNanos, due.random, due.task));
         }
-        Waits.until(timetable.endNanos());
+        timetable.await(Long.MAX_VALUE);
     }
 }

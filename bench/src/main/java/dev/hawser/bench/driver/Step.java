@@ -12,6 +12,8 @@ public record Step(Kind kind, long nanos, double factor) {
         REPORT_PROGRESS,
         /** Multiply the plan's rates by {@code factor} from now on. */
         CHANGE_RATE,
+        /** Stop sending at {@code nanos}, which is sooner than planned. */
+        END_EARLY,
         /** Break the connection of every console. */
         CUT_CONSOLES,
         /** Wait for all views to hold what was confirmed by {@code nanos}, and answer how many milliseconds later. */

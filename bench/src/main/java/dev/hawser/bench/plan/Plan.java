@@ -48,14 +48,28 @@ public record Plan(
     public enum Fault {
         FREEZE_SERVER,
         KILL_SERVER,
+        RESTART_SERVERS,
         PAUSE_CONSOLES,
         RECONNECT,
         OVERLOAD;
+
+        public boolean strikesServers() {
+            return this == FREEZE_SERVER || endsServers();
+        }
+
+        public boolean endsServers() {
+            return this == KILL_SERVER || this == RESTART_SERVERS;
+        }
 
         @Override
         public String toString() {
             return name().toLowerCase(Locale.ROOT).replace('_', '-');
         }
+    }
+
+    /** Returns the plan of a run that was ended early. */
+    public Plan lasting(int seconds) {
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts);
     }
 
     public Workload workload() {

@@ -1,12 +1,49 @@
 package dev.hawser.bench.plan;
 
 /** When a run starts, measures and ends, on {@link System#nanoTime}, which all JVMs of a machine share. */
-public record Timetable(long startNanos, long measureNanos, long endNanos) {
+public final class Timetable {
     public static final long SECOND_NANOS = 1_000_000_000;
+
+    private static final long END_POLL_NANOS = SECOND_NANOS / 10;
+
+    private final long startNanos;
+    private final long measureNanos;
+    private volatile long endNanos;
+
+    private Timetable(long startNanos, long measureNanos, long endNanos) {
+        this.startNanos = startNanos;
+        this.measureNanos = measureNanos;
+        this.endNanos = endNanos;
+    }
 
     public static Timetable of(Plan plan, long startNanos) {
         long measureNanos = startNanos + plan.warmupSeconds() * SECOND_NANOS;
         return new Timetable(startNanos, measureNanos, measureNanos + plan.durationSeconds() * SECOND_NANOS);
+    }
+
+    public long startNanos() {
+        return startNanos;
+    }
+
+    public long measureNanos() {
+        return measureNanos;
+    }
+
+    public long endNanos() {
+        return endNanos;
+    }
+
+    /** Brings the end forward. */
+    public void endAt(long nanos) {
+        endNanos = nanos;
+    }
+
+    /** Sleeps until the moment, and tells whether the run lasts until then. If not, it returns at the end. */
+    public boolean await(long nanos) {
+        while (System.nanoTime() < Math.min(nanos, endNanos)) {
+            Waits.until(Math.min(Math.min(nanos, endNanos), System.nanoTime() + END_POLL_NANOS));
+        }
+        return nanos < endNanos;
     }
 
     public boolean measures(long nanos) {

@@ -16,6 +16,7 @@ record Faults(
     private static final double STRIKE_AT = 1.0 / 3;
     private static final double RETURN_AT = 2.0 / 3;
     private static final long MAX_OUTAGE_NANOS = 10 * Timetable.SECOND_NANOS;
+    private static final double RESTART_AT = 0.1;
     private static final double PAUSE_AT = 0.05;
     private static final double WAKE_AT = 0.9;
 
@@ -23,6 +24,7 @@ record Faults(
         switch (fault) {
             case FREEZE_SERVER -> takeOutBusiestServer("Freezing", ServerProcess::freeze, ServerProcess::thaw);
             case KILL_SERVER -> takeOutBusiestServer("Killing", ServerProcess::kill, ServerProcess::start);
+            case RESTART_SERVERS -> restartEachServer();
             case PAUSE_CONSOLES -> drivers.idle().ifPresent(this::pause);
             case RECONNECT -> cutConsoles();
             case OVERLOAD -> new Overload(timetable, drivers, measurements, audience).cause();
@@ -39,6 +41,22 @@ record Faults(
         audience.onNews("Bringing back " + busiest);
         restore.accept(busiest);
         noteNow(Figure.FAULT_END_SECONDS);
+    }
+
+    private void restartEachServer() {
+        Waits.until(timetable.at(RESTART_AT));
+        noteNow(Figure.FAULT_START_SECONDS);
+        for (ServerProcess server : servers.all()) {
+            audience.onNews("Restarting " + server);
+            server.stop();
+            server.start();
+            server.awaitReady();
+            servers.awaitSettled();
+        }
+        noteNow(Figure.FAULT_END_SECONDS, Figure.RECOVERY_FROM_SECONDS);
+        if (System.nanoTime() > timetable.endNanos()) {
+            audience.onNews("The load ended before the last server had its leads back. Raise --duration");
+        }
     }
 
     private void pause(DriverProcess consoles) {

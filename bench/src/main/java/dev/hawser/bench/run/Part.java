@@ -29,6 +29,8 @@ public final class Part {
     private final List<ServerProcess> servers;
     private final Audience audience;
     private final Measurements measurements = new Measurements();
+    private volatile boolean endWanted;
+    private volatile int durationSeconds;
 
     /** Takes the servers if they are this process's to measure and disturb, and otherwise none. */
     public Part(Plan plan, PartSettings settings, Access access, List<ServerProcess> servers, Audience audience) {
@@ -37,6 +39,12 @@ public final class Part {
         this.access = access;
         this.servers = servers;
         this.audience = audience;
+        durationSeconds = plan.durationSeconds();
+    }
+
+    /** Has the load end within two seconds, though not in the warm-up. The checks follow as usual. Any thread may call it. */
+    public void endEarly() {
+        endWanted = true;
     }
 
     public PartResult run() {
@@ -48,7 +56,7 @@ public final class Part {
                 conductAmongOthers(hawser);
             }
         }
-        return new PartResult(plan, settings.index(), settings.seed(), measurements);
+        return new PartResult(plan.lasting(durationSeconds), settings.index(), settings.seed(), measurements);
     }
 
     private void conductAmongOthers(Hawser hawser) {
@@ -114,11 +122,18 @@ public final class Part {
 
     private void reportSeconds(Timetable timetable, Drivers drivers) {
         Progress before = Progress.NONE;
-        for (int second = 1; second <= plan.warmupSeconds() + plan.durationSeconds(); second++) {
+        for (int second = 1; second <= plan.warmupSeconds() + durationSeconds; second++) {
             Waits.until(timetable.startNanos() + second * Timetable.SECOND_NANOS);
             Progress now = drivers.progress();
             audience.onSecond(second, now.since(before));
             before = now;
+            // One second more, so that every driver hears of the end before it.
+            int earliestSeconds = Math.max(1, second + 1 - plan.warmupSeconds());
+            if (endWanted && earliestSeconds < durationSeconds) {
+                durationSeconds = earliestSeconds;
+                timetable.endAt(timetable.measureNanos() + earliestSeconds * Timetable.SECOND_NANOS);
+                drivers.take(Step.at(Step.Kind.END_EARLY, timetable.endNanos()));
+            }
         }
     }
 
@@ -126,8 +141,8 @@ public final class Part {
         Waits.until(timetable.measureNanos());
         Duration driversBefore = drivers.cpuTime();
         Duration serversBefore = local.cpuTime();
-        Waits.until(timetable.endNanos());
-        double millis = plan.durationSeconds() * 1e3;
+        timetable.await(Long.MAX_VALUE);
+        double millis = durationSeconds * 1e3;
         measurements.note(
                 Figure.DRIVER_CORES, drivers.cpuTime().minus(driversBefore).toMillis() / millis);
         if (measuresServers()) {
@@ -144,6 +159,6 @@ public final class Part {
 
     /** A server that is killed takes its counters with it. */
     private boolean measuresServers() {
-        return !servers.isEmpty() && plan.fault() != Plan.Fault.KILL_SERVER;
+        return !servers.isEmpty() && (plan.fault() == null || !plan.fault().endsServers());
     }
 }
