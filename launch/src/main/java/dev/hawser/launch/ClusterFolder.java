@@ -39,12 +39,16 @@ public record ClusterFolder(Path path) {
             TrialSecurity.create(securityFolder(), List.of());
         }
         Map<Integer, String> addresses = new TreeMap<>();
-        for (int id = 1; id <= plan.servers + plan.gateways; id++) {
+        for (int id = 1; id <= plan.servers + plan.gateways + plan.spares; id++) {
             addresses.put(
                     id, plan.firstPort == 0 ? FreePorts.nextAddress() : FreePorts.loopback(plan.firstPort + id - 1));
         }
-        addresses.keySet().forEach(id -> writeConfig(id, plan, addresses, id <= plan.servers));
-        Founder.found(config(1), plan.replicas, plan.groups, plan.placement, Map.of(), plan.forRestore);
+        Map<Integer, String> zones = new TreeMap<>();
+        for (int id : addresses.keySet()) {
+            writeConfig(id, plan, addresses, id <= plan.servers || id > plan.servers + plan.gateways);
+            zones.put(id, plan.zoneOf(id));
+        }
+        Founder.found(config(1), plan.replicas, plan.groups, plan.placement, zones, plan.forRestore);
     }
 
     /** Deletes the cluster's own files, and leaves whatever else the folder holds. */
@@ -107,6 +111,9 @@ public record ClusterFolder(Path path) {
         settings.put("listen", Objects.requireNonNull(addresses.get(id)));
         settings.put("data", "data");
         settings.put("roles", store ? "store,gateway" : "gateway");
+        if (plan.zones > 0) {
+            settings.put("zone", plan.zoneOf(id));
+        }
         settings.put("monitor.listen", FreePorts.nextAddress());
         addresses.forEach((other, address) -> {
             if (other <= plan.servers) {

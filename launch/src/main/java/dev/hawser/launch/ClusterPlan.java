@@ -26,6 +26,8 @@ public final class ClusterPlan {
     int groups;
     SharePlacement placement = SharePlacement.NEIGHBOURS;
     int gateways;
+    int spares;
+    int zones;
     int firstPort;
     boolean secured;
     boolean forRestore;
@@ -66,6 +68,22 @@ public final class ClusterPlan {
     public ClusterPlan gateways(int count) {
         gateways = atLeast(0, count, "gateways");
         return this;
+    }
+
+    /** Prepares more store servers, with the last ids. They are no members until they have been started. */
+    public ClusterPlan spares(int count) {
+        spares = atLeast(0, count, "spares");
+        return this;
+    }
+
+    /** Deals the servers out to so many zones, in turn. */
+    public ClusterPlan zones(int count) {
+        zones = atLeast(0, count, "zones");
+        return this;
+    }
+
+    String zoneOf(int server) {
+        return zones == 0 ? "" : "zone-" + (1 + (server - 1) % zones);
     }
 
     /** Uses consecutive ports from this one, or with 0 any that are free. */

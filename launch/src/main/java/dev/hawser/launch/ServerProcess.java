@@ -49,6 +49,11 @@ public final class ServerProcess {
         return config.advertise();
     }
 
+    /** Returns the zone, which is empty if none was given. */
+    public String zone() {
+        return config.member().zone();
+    }
+
     public boolean isStore() {
         return config.store();
     }

@@ -47,7 +47,7 @@ final class LoadCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Load load = options.prepare(history);
         var diary = new Diary(load.history(), spec.commandLine().getOut());
-        try (var referee = new Referee(addresses, load, diary)) {
+        try (var referee = new Referee(() -> addresses, load, diary)) {
             Clients clients = referee.clients();
             clients.start(seat -> addresses);
             diary.note("seed %d: %d clients have started".formatted(load.seed(), load.clients()));

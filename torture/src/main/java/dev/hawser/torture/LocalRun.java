@@ -2,6 +2,8 @@ package dev.hawser.torture;
 
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
+import dev.hawser.torture.changes.Changes;
+import dev.hawser.torture.faults.Fleet;
 import dev.hawser.torture.faults.Nemesis;
 import dev.hawser.torture.faults.Network;
 import dev.hawser.torture.faults.Network.Node;
@@ -20,33 +22,62 @@ import java.util.stream.Collectors;
  *
  * @param folder where the servers keep their disks and logs
  */
-record LocalRun(Path folder, int servers, int replicas, Duration duration, Load load, Diary diary) {
+record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary diary) {
+    /** Enough for four passes through the changes. */
+    private static final int SPARES = 8;
+
+    private static final int ROUNDS_PER_ZONE_OUTAGE = 4;
+
+    /**
+     * The cluster of a run.
+     *
+     * @param zones how many zones the servers are dealt out to, or 0
+     * @param changes whether an operator changes its machines
+     */
+    record Shape(int servers, int replicas, int zones, boolean changes) {}
+
     void perform() throws IOException {
         try (var network = new Network();
-                var cluster = LocalCluster.start(folder, plan(network));
-                var referee = new Referee(cluster.addresses(), load, diary)) {
-            Clients clients = referee.clients();
-            clients.start(seat -> addressesFor(seat, cluster, network));
-            var nemesis = new Nemesis(cluster, replicas, network, clients, load.seed(), diary);
-            referee.demandRecovery();
-            clients.demandCommits();
-            long startNanos = System.nanoTime();
-            // After a violation, more faults would only bury its traces.
-            for (int round = 1; Waits.since(startNanos).compareTo(duration) < 0 && !diary.hasViolation(); round++) {
-                diary.note("round %d: so far %s".formatted(round, clients.progress()));
-                nemesis.round();
-                referee.demandRecovery();
-                clients.demandCommits();
+                var cluster = LocalCluster.create(folder, plan(network))) {
+            var fleet = new Fleet(cluster, shape.servers);
+            try (var referee = new Referee(fleet::addresses, load, diary)) {
+                referee.clients().start(seat -> addressesFor(seat, cluster, network));
+                playRounds(fleet, network, referee);
             }
-            nemesis.reportDeaths();
-            referee.finish();
-            nemesis.reportDeaths();
         }
     }
 
+    private void playRounds(Fleet fleet, Network network, Referee referee) {
+        Clients clients = referee.clients();
+        var nemesis = new Nemesis(fleet, shape.replicas, network, clients, load.seed(), diary);
+        var changes = new Changes(fleet, nemesis, referee.hawser(), load, diary);
+        referee.demandRecovery();
+        clients.demandCommits();
+        long startNanos = System.nanoTime();
+        // After a violation, more faults would only bury its traces.
+        for (int round = 1; Waits.since(startNanos).compareTo(duration) < 0 && !diary.hasViolation(); round++) {
+            diary.note("round %d: so far %s".formatted(round, clients.progress()));
+            if (shape.zones > 0 && round % ROUNDS_PER_ZONE_OUTAGE == 1) {
+                referee.demandSettled();
+                nemesis.withoutAZone(referee::demandService);
+            } else if (shape.changes) {
+                changes.next();
+            } else {
+                nemesis.round();
+            }
+            referee.demandRecovery();
+            clients.demandCommits();
+        }
+        nemesis.reportDeaths();
+        referee.finish();
+        nemesis.reportDeaths();
+    }
+
     private ClusterPlan plan(Network network) {
-        return ClusterPlan.servers(servers)
-                .replicas(replicas)
+        return ClusterPlan.servers(shape.servers)
+                .replicas(shape.replicas)
+                .zones(shape.zones)
+                .spares(shape.changes ? SPARES : 0)
                 .setting("threads.store", "2")
                 .setting("threads.gateway", "2")
                 // Servers live for seconds here, and would spend most of them in the optimising compiler.

@@ -44,6 +44,18 @@ public final class TortureCommand implements Callable<Integer> {
     private @Nullable Integer servers;
 
     @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description =
+                    "Deal the servers out to zones, at least as many as replicas, and lose a whole zone now and then.")
+    private int zones;
+
+    @Option(
+            names = "--changes",
+            description = "Add, drain, replace, remove and restart servers, and add groups, with and without faults.")
+    private boolean changes;
+
+    @Option(
             names = "--keep",
             paramLabel = "FOLDER",
             description = "Work in this folder, and keep it even if all is well.")
@@ -55,13 +67,17 @@ public final class TortureCommand implements Callable<Integer> {
         if ((replicas != 3 && replicas != 5) || serverCount < replicas) {
             throw new IllegalArgumentException("--replicas must be 3 or 5, and --servers at least as many");
         }
+        if (zones != 0 && (zones < replicas || zones > serverCount)) {
+            throw new IllegalArgumentException("--zones must be at least --replicas, and at most --servers");
+        }
         PrintWriter out = spec.commandLine().getOut();
         Path folder = keep == null ? Folders.createTemporary() : keep;
         Load load = options.prepare(folder.resolve("history"));
         var diary = new Diary(load.history(), out);
         diary.note("seed %d: %d servers, %d replicas and %d clients in %s"
                 .formatted(load.seed(), serverCount, replicas, load.clients(), folder));
-        new LocalRun(folder.resolve("cluster"), serverCount, replicas, options.duration, load, diary).perform();
+        var shape = new LocalRun.Shape(serverCount, replicas, zones, changes);
+        new LocalRun(folder.resolve("cluster"), shape, options.duration, load, diary).perform();
         boolean clean = judge.acquits(load.history(), out);
         if (clean && keep == null) {
             Folders.delete(folder);

@@ -25,7 +25,7 @@ public final class Maintenance {
         stage.timeline().note(() -> "act: maintenance");
         List<String> shares = List.copyOf(stage.shares());
         SimulatedClient client = cluster.connect(shares);
-        var operator = new Operator(cluster, stage.dice().fork(), stage::planShares);
+        var operator = new Operator(cluster, stage.dice().fork(), true, stage::planShares);
         long endMicros = stage.timeline().nowMicros() + MAX_MICROS;
         while (!operator.isDone() && stage.timeline().nowMicros() < endMicros) {
             Plan plan =

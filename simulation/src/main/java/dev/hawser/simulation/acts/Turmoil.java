@@ -29,7 +29,7 @@ public final class Turmoil {
         for (int left = dice.between(2, 5); left > 0; left--) {
             crowd.add();
         }
-        Operator operator = dice.chance(0.1) ? new Operator(cluster, dice.fork(), stage::planShares) : null;
+        Operator operator = dice.chance(0.1) ? new Operator(cluster, dice.fork(), false, stage::planShares) : null;
         var nemesis = new Nemesis(cluster, crowd, dice.fork(), () -> operator != null && !operator.isDone());
         // A replica moves only to a server that has been up for five seconds.
         stage.timeline()

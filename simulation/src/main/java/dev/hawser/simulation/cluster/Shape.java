@@ -10,6 +10,7 @@ import dev.hawser.simulation.world.Dice;
  * The layout and settings of a cluster.
  *
  * @param gatewaysApart how many servers are only gateways; with none, every store is a gateway too
+ * @param zones how many zones the servers are dealt out to, or 0
  * @param clockTickMicros the resolution of the servers' clocks. Fine clocks that pull each other forward order most
  *     commits rightly by luck, which hides the mistakes that coarse ones show.
  * @param congestedBytes how much may wait on a link before it is congested
@@ -19,6 +20,7 @@ public record Shape(
         int replicas,
         int stores,
         int gatewaysApart,
+        int zones,
         int groups,
         int loops,
         int latencyMicros,
@@ -35,6 +37,7 @@ public record Shape(
                 replicas,
                 stores,
                 1,
+                0,
                 groups,
                 2,
                 500,
@@ -52,6 +55,7 @@ public record Shape(
                 replicas,
                 stores,
                 0,
+                zones,
                 groups,
                 loops,
                 latencyMicros,
@@ -70,6 +74,7 @@ public record Shape(
                 replicas,
                 replicas + (replicas == 5 ? 0 : dice.oneOf(0, 0, 1, 2)),
                 dice.oneOf(0, 0, 1, 2),
+                dice.oneOf(0, 2, 3, 3),
                 dice.oneOf(1, 2, 2, 2, 3, 3, 3, 4, 5, 6),
                 dice.between(1, 2),
                 (int) dice.scaled(200, 4_000),
@@ -79,6 +84,10 @@ public record Shape(
                 drawStore(dice),
                 drawGateway(dice),
                 drawReplication(dice));
+    }
+
+    String zoneOf(int server) {
+        return zones == 0 ? "" : "zone-" + server % zones;
     }
 
     /** Returns how many replicas of a group may be missing or damaged at once. */

@@ -36,7 +36,8 @@ public final class SimulatedServer {
 
     SimulatedServer(SimulatedCluster cluster, int id, boolean store, boolean gateway, Dice dice) {
         this.cluster = cluster;
-        this.member = new Member(id, hostOf(id) + ":7400", store, gateway, "");
+        this.member = new Member(
+                id, hostOf(id) + ":7400", store, gateway, cluster.shape().zoneOf(id));
         this.dice = dice;
         this.disk = new SimulatedDisk(dice.fork());
         this.process = newProcess();

@@ -2,6 +2,7 @@ package dev.hawser.simulation.faults;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.ClusterStatus.ServerStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.ServerEntry.Standing;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +39,26 @@ public final class Operator {
     /** Something to do, which is tried again and again until it says that it is done. */
     private record Step(String description, BooleanSupplier attempt) {}
 
-    /** Starts on one random piece of work. If that adds groups, the listener is told how many. */
-    public Operator(SimulatedCluster cluster, Dice dice, Consumer<Integer> onGrown) {
+    /**
+     * Starts on one random piece of work. If that adds groups, the listener is told how many.
+     *
+     * @param mayLoseAServer whether a server that is replaced may have died first, which its groups survive only while no other restarts
+     */
+    public Operator(SimulatedCluster cluster, Dice dice, boolean mayLoseAServer, Consumer<Integer> onGrown) {
         this.cluster = cluster;
         this.dice = dice;
         this.onGrown = onGrown;
         this.console = cluster.newClient(0);
         dice.pick(List.<Runnable>of(
-                        this::add, this::replace, this::replace, this::drain, this::grow, this::restartEach))
+                        this::add,
+                        () -> replace(false),
+                        () -> replace(mayLoseAServer),
+                        this::drain,
+                        this::grow,
+                        this::restartEach))
                 .run();
         then("wait for the cluster to settle", () -> statusShows(ClusterStatus::settled));
+        then("see each group in as many zones as it can be", () -> statusShows(Operator::keepsToZones));
         console.loop().every(POLL_MICROS, this::proceed);
     }
 
@@ -72,12 +84,15 @@ public final class Operator {
                         now -> now.servers().size() == cluster.servers().size()));
     }
 
-    private void replace() {
+    private void replace(boolean dead) {
         // Clients that were told of no other gateway must still find one.
         SimulatedServer old = dice.pick(cluster.stores());
         add();
         if (cluster.gateways().equals(List.of(old))) {
             return;
+        }
+        if (dead) {
+            once(old + " dies", old::cutPower);
         }
         order("remove", Order.forServer(old.id()));
         then("wait for " + old + " to be removed", () -> statusShows(now -> hasLeft(now, old)));
@@ -109,6 +124,21 @@ public final class Operator {
             once("start it", server::start);
             then("wait for it to be ready", server::isReady);
         }
+    }
+
+    private static boolean keepsToZones(ClusterStatus status) {
+        List<ServerStatus> stores = status.servers().stream()
+                .filter(server -> server.roles().contains("store") && server.standing() == Standing.ACTIVE)
+                .toList();
+        long wanted = Math.min(status.replicas(), countZones(stores.stream()));
+        return status.groups().stream()
+                .allMatch(group -> countZones(status.servers().stream()
+                                .filter(server -> group.wanted().contains(server.id())))
+                        >= wanted);
+    }
+
+    private static long countZones(Stream<ServerStatus> servers) {
+        return servers.map(ServerStatus::zone).distinct().count();
     }
 
     private static boolean hasLeft(ClusterStatus status, SimulatedServer server) {

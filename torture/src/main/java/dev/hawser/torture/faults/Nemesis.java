@@ -1,6 +1,6 @@
 package dev.hawser.torture.faults;
 
-import dev.hawser.launch.LocalCluster;
+import dev.hawser.launch.ServerProcess;
 import dev.hawser.torture.referee.ClientProcess;
 import dev.hawser.torture.referee.Clients;
 import dev.hawser.torture.referee.Diary;
@@ -24,19 +24,27 @@ public final class Nemesis {
     private final RandomGenerator random;
     private final Clients clients;
     private final Diary diary;
+    private final Fleet fleet;
+    private final int replicas;
     private final ServerFaults servers;
+    private final NetworkFaults links;
+    private final List<Supplier<Fault>> withoutRestarts;
     private final List<Supplier<Fault>> repertoire;
     private final List<Supplier<Fault>> deck = new ArrayList<>();
     private final PriorityQueue<Step> steps = new PriorityQueue<>(Comparator.comparingInt(Step::atMillis));
 
+    private int zoneOutages;
+
     private record Step(int atMillis, Runnable action) {}
 
-    public Nemesis(LocalCluster cluster, int replicas, Network network, Clients clients, long seed, Diary diary) {
+    public Nemesis(Fleet fleet, int replicas, Network network, Clients clients, long seed, Diary diary) {
         this.random = new SplittableRandom(seed);
         this.clients = clients;
         this.diary = diary;
-        servers = new ServerFaults(cluster, replicas, random, diary);
-        var links = new NetworkFaults(network, cluster.servers().size(), clients.seats(), random);
+        this.fleet = fleet;
+        this.replicas = replicas;
+        servers = new ServerFaults(fleet, replicas, random, diary);
+        links = new NetworkFaults(network, fleet, clients.seats(), random);
         repertoire = List.of(
                 servers::kill,
                 servers::kill,
@@ -55,14 +63,50 @@ public final class Nemesis {
                 links::resetConnections,
                 this::killClient,
                 this::freezeClient);
+        withoutRestarts = List.of(
+                servers::freeze,
+                links::isolateServer,
+                links::splitServers,
+                links::separatePair,
+                links::muteOrDeafenServer,
+                links::resetConnections);
+    }
+
+    public int replicas() {
+        return replicas;
     }
 
     /** Makes a few faults, and returns when all have ended. Every replica must have caught up before it is called. */
     public void round() {
         servers.reportDeaths();
         servers.whole();
+        play(this::draw);
+    }
+
+    /** Makes a few faults that end no server's process, and returns when all have ended. */
+    public void roundWithoutRestarts() {
+        play(() -> withoutRestarts.get(random.nextInt(withoutRestarts.size())));
+    }
+
+    /** Takes a whole zone out for as long as the demand takes. It is killed, frozen or cut off, in turn. */
+    public void withoutAZone(Runnable demand) {
+        List<ServerProcess> zone = fleet.zoneOf(fleet.any(random));
+        Fault fault = switch (zoneOutages++ % 3) {
+            case 0 -> servers.killAtOnce(zone);
+            case 1 -> servers.freezeAll(zone);
+            default -> links.isolateAll(zone);
+        };
+        diary.note("  begin: lose %s: %s".formatted(zone.get(0).zone(), fault.what()));
+        // Until the others have noticed, their status would still show the zone at work.
+        Waits.sleep(Duration.ofMillis(MAX_START_MILLIS));
+        demand.run();
+        fault.end().run();
+        diary.note("  end:   " + fault.what());
+    }
+
+    private void play(Supplier<Supplier<Fault>> kinds) {
         for (int faults = 1 + random.nextInt(MAX_FAULTS_PER_ROUND); faults > 0; faults--) {
-            plan(draw());
+            plan(kinds.get());
         }
         long startNanos = System.nanoTime();
         for (Step step = steps.poll(); step != null; step = steps.poll()) {

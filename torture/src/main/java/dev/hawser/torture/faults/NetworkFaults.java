@@ -1,7 +1,9 @@
 package dev.hawser.torture.faults;
 
+import dev.hawser.launch.ServerProcess;
 import dev.hawser.torture.faults.Network.Node;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
@@ -9,13 +11,13 @@ import java.util.random.RandomGenerator;
 /** Cuts servers and clients off, both ways or one way. */
 final class NetworkFaults {
     private final Network network;
-    private final int servers;
+    private final Fleet fleet;
     private final int seats;
     private final RandomGenerator random;
 
-    NetworkFaults(Network network, int servers, int seats, RandomGenerator random) {
+    NetworkFaults(Network network, Fleet fleet, int seats, RandomGenerator random) {
         this.network = network;
-        this.servers = servers;
+        this.fleet = fleet;
         this.seats = seats;
         this.random = random;
     }
@@ -28,7 +30,7 @@ final class NetworkFaults {
 
     Fault splitServers() {
         Set<Node> side = new LinkedHashSet<>();
-        while (side.size() < servers / 2) {
+        while (side.size() < fleet.servers().size() / 2) {
             side.add(anyServer());
         }
         return cut(
@@ -38,9 +40,21 @@ final class NetworkFaults {
 
     /** Cuts one link, so that two servers disagree about who is up. */
     Fault separatePair() {
-        Node one = anyServer();
-        Node other = Node.server(1 + (one.number() + random.nextInt(servers - 1)) % servers);
+        List<ServerProcess> servers = fleet.servers();
+        int first = random.nextInt(servers.size());
+        Node one = Node.server(servers.get(first).id());
+        Node other = Node.server(servers.get((first + 1 + random.nextInt(servers.size() - 1)) % servers.size())
+                .id());
         return cut(one + " from " + other, (from, to) -> from.equals(one) && to.equals(other));
+    }
+
+    /** Cuts some servers off from all other servers and all clients, both ways. */
+    Fault isolateAll(List<ServerProcess> servers) {
+        List<Node> inside =
+                servers.stream().map(server -> Node.server(server.id())).toList();
+        return new Fault(
+                "cut " + inside + " from everything else",
+                network.cut((from, to) -> inside.contains(from) != inside.contains(to)));
     }
 
     Fault muteOrDeafenServer() {
@@ -76,6 +90,6 @@ final class NetworkFaults {
     }
 
     private Node anyServer() {
-        return Node.server(1 + random.nextInt(servers));
+        return Node.server(fleet.any(random).id());
     }
 }

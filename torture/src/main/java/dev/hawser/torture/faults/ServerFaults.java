@@ -1,6 +1,5 @@
 package dev.hawser.torture.faults;
 
-import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
 import dev.hawser.torture.referee.Diary;
 import java.nio.file.Path;
@@ -12,7 +11,7 @@ import java.util.random.RandomGenerator;
 
 /** Kills, stops and freezes servers, and takes their disks away. */
 final class ServerFaults {
-    private final LocalCluster cluster;
+    private final Fleet fleet;
     private final int replicas;
     private final RandomGenerator random;
     private final Diary diary;
@@ -20,8 +19,8 @@ final class ServerFaults {
     private final Set<Integer> withLostDisk = new TreeSet<>();
     private final Set<Integer> withOldCopy = new TreeSet<>();
 
-    ServerFaults(LocalCluster cluster, int replicas, RandomGenerator random, Diary diary) {
-        this.cluster = cluster;
+    ServerFaults(Fleet fleet, int replicas, RandomGenerator random, Diary diary) {
+        this.fleet = fleet;
         this.replicas = replicas;
         this.random = random;
         this.diary = diary;
@@ -36,11 +35,15 @@ final class ServerFaults {
     }
 
     Fault killAll() {
+        return killAtOnce(fleet.servers());
+    }
+
+    Fault killAtOnce(List<ServerProcess> servers) {
         // The signals go out together, so that no server outlives another for long enough to notice.
         List<ServerProcess> running =
-                cluster.servers().stream().filter(ServerProcess::isAlive).toList();
+                servers.stream().filter(ServerProcess::isAlive).toList();
         running.forEach(server -> ProcessHandle.of(server.pid()).ifPresent(ProcessHandle::destroyForcibly));
-        return takeDown("kill at once", cluster.servers(), ServerProcess::kill);
+        return takeDown("kill at once", servers, ServerProcess::kill);
     }
 
     Fault freeze() {
@@ -49,6 +52,13 @@ final class ServerFaults {
             server.freeze();
         }
         return new Fault("freeze server " + server.id(), server::thaw);
+    }
+
+    Fault freezeAll(List<ServerProcess> servers) {
+        servers.forEach(ServerProcess::freeze);
+        return new Fault(
+                "freeze servers " + servers.stream().map(ServerProcess::id).toList(),
+                () -> servers.forEach(ServerProcess::thaw));
     }
 
     Fault wipe() {
@@ -66,7 +76,7 @@ final class ServerFaults {
     void whole() {
         withLostDisk.clear();
         withOldCopy.remove(any().id());
-        for (ServerProcess server : cluster.servers()) {
+        for (ServerProcess server : fleet.servers()) {
             if (server.isStore() && withOldCopy.add(server.id())) {
                 server.copyDataTo(oldCopy(server));
             }
@@ -75,7 +85,7 @@ final class ServerFaults {
 
     /** No fault excuses a server that ends by itself. */
     void reportDeaths() {
-        for (ServerProcess server : cluster.servers()) {
+        for (ServerProcess server : fleet.servers()) {
             if (!server.isAlive() && down.add(server.id())) {
                 diary.violation(server + " has died by itself. Its log ends:\n" + server.logTail());
             }
@@ -96,17 +106,21 @@ final class ServerFaults {
     private ServerProcess nextToLoseDisk() {
         ServerProcess server = any();
         if (withLostDisk.size() >= replicas / 2) {
-            server = cluster.server(withLostDisk.iterator().next());
+            int lost = withLostDisk.iterator().next();
+            server = fleet.servers().stream()
+                    .filter(other -> other.id() == lost)
+                    .findAny()
+                    .orElseThrow();
         }
         withLostDisk.add(server.id());
         return server;
     }
 
     private ServerProcess any() {
-        return cluster.server(1 + random.nextInt(cluster.servers().size()));
+        return fleet.any(random);
     }
 
     private Path oldCopy(ServerProcess server) {
-        return cluster.folder().serverFolder(server.id()).resolve("old-data");
+        return fleet.folderOf(server).resolve("old-data");
     }
 }

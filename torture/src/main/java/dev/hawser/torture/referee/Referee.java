@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** One run, as seen from the process that no fault touches. For one thread. */
 public final class Referee implements Closeable {
@@ -24,7 +25,7 @@ public final class Referee implements Closeable {
     /** A question that a fault has swallowed is soon asked again. */
     private static final Duration QUESTION_DEADLINE = Duration.ofSeconds(3);
 
-    private final String addresses;
+    private final Supplier<String> addresses;
     private final Load load;
     private final Diary diary;
     private final long startNanos = System.nanoTime();
@@ -37,12 +38,12 @@ public final class Referee implements Closeable {
     private final Clients clients;
     private Duration slowestResolution = Duration.ZERO;
 
-    /** Connects to a cluster that is up, and creates the run's shares. */
-    public Referee(String addresses, Load load, Diary diary) throws IOException {
+    /** Connects to a cluster that is up, and creates the run's shares. The addresses are those of its gateways at the time. */
+    public Referee(Supplier<String> addresses, Load load, Diary diary) throws IOException {
         this.addresses = addresses;
         this.load = load;
         this.diary = diary;
-        HawserBuilder builder = Hawser.builder(addresses).connectTimeout(load.patience());
+        HawserBuilder builder = Hawser.builder(addresses.get()).connectTimeout(load.patience());
         try (Hawser creator = builder.deadline(load.patience()).connect()) {
             creator.create(lists.shares());
         }
@@ -55,6 +56,27 @@ public final class Referee implements Closeable {
 
     public Clients clients() {
         return clients;
+    }
+
+    /** Returns a connection that no fault cuts. */
+    public Hawser hawser() {
+        return hawser;
+    }
+
+    /** Demands that every replica and leader gets to where it belongs. */
+    public void demandSettled() {
+        demand(ClusterStatus::settled, "the cluster has not settled");
+    }
+
+    /** Demands that every group and every client works, though some servers are out. */
+    public void demandService() {
+        if (demand(
+                status ->
+                        Health.hasMajorities(status) && status.groups().stream().allMatch(group -> group.leader() != 0),
+                "a group does not work")) {
+            clients.demandCommits();
+            demandOutcomes(resolver.takeUnknown());
+        }
     }
 
     /** Demands all that is promised once the faults are over, up to every replica having caught up. */
@@ -82,7 +104,7 @@ public final class Referee implements Closeable {
         clients.finish();
         diary.note("the load has ended: " + clients.progress());
         demandRecovery();
-        new FinalState(lists, startNanos, load.patience(), diary).record(addresses, history);
+        new FinalState(lists, startNanos, load.patience(), diary).record(addresses.get(), history);
         diary.note("the slowest unknown resolved %s after the majorities were back"
                 .formatted(Diary.seconds(slowestResolution)));
     }
