@@ -74,6 +74,8 @@ export class Engine implements ConnectionListener {
       case 'refused':
       case 'turnGranted':
         return this.calls.onMessage(message);
+      case 'closing':
+        return this.connection.send({ kind: 'leave' });
       case 'pulse':
       case 'gateways':
       case 'hotKey':

@@ -66,6 +66,7 @@ const toGateway: ToGateway[] = [
   },
   { kind: 'endTurn', id },
   { kind: 'resolve', request: 3, id },
+  { kind: 'leave' },
   { kind: 'probe', number: 128 },
   { kind: 'renew', token: 'newer' },
   { kind: 'admin', request: 4, command: 'status', json: '{}' },
@@ -86,6 +87,7 @@ const toProcess: ToProcess[] = [
   { kind: 'resolved', request: 3, resolution: 'expired', time: 0 },
   { kind: 'pulse', probe: 128, time, unavailable: [300] },
   { kind: 'adminReply', request: 4, json: '{}' },
+  { kind: 'closing' },
   { kind: 'gateways', gateways: ['127.0.0.1:7400'] },
   { kind: 'hotKey', share: 7, key: 'a', gateway: '127.0.0.1:7400' },
 ];

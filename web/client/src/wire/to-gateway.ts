@@ -27,6 +27,7 @@ export type ToGateway =
       claims: readonly Claim[];
     }
   | { kind: 'endTurn'; id: TransactionId }
+  | { kind: 'leave' }
   | { kind: 'probe'; number: number }
   | { kind: 'renew'; token: string };
 
@@ -55,6 +56,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return writeId(out.byte(7), message.id);
     case 'resolve':
       return writeId(out.byte(8).varint(message.request), message.id);
+    case 'leave':
+      return out.byte(16);
     case 'probe':
       return out.byte(9).varint(message.number);
     case 'renew':

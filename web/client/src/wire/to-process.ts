@@ -57,6 +57,7 @@ export type ToProcess =
   | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number }
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; json: string }
+  | { kind: 'closing' }
   | { kind: 'gateways'; gateways: string[] }
   | { kind: 'hotKey'; share: number; key: Key; gateway: string };
 
@@ -119,6 +120,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'pulse', probe: input.varint(), time: input.varint(), unavailable: input.list(readInt) };
     case 14:
       return { kind: 'adminReply', request: input.varint(), json: input.string() };
+    case 18:
+      return { kind: 'closing' };
     case 15:
       return { kind: 'gateways', gateways: input.list(readString) };
     case 16:

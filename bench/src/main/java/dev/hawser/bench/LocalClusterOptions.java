@@ -52,7 +52,7 @@ final class LocalClusterOptions {
     }
 
     LocalCluster start(WarmHeaps heaps) {
-        ClusterPlan plan = ClusterPlan.servers(servers).gateways(gateways);
+        ClusterPlan plan = ClusterPlan.servers(servers).gateways(gateways).warmedUp();
         heaps.applyTo(plan);
         plan.jvmOptions(jvmOptions.toArray(String[]::new));
         if (replicas != null) {

@@ -23,6 +23,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,6 +95,12 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     @Override
     public ToGateway.Hello hello(long cluster, String token) {
         return views.hello(cluster, token);
+    }
+
+    @Override
+    public ToGateway.Hello helloAhead(long cluster, String token) {
+        ToGateway.Hello withShares = intake.shortcutHello(cluster, token);
+        return withShares != null ? withShares : new ToGateway.Hello(ToGateway.VERSION, cluster, token, 0, List.of());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.launch;
 
+import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.Memory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -115,7 +116,8 @@ public final class LocalCluster implements AutoCloseable {
                 memory.given()
                         ? FixedHeap.options(Jdk.newest(), memory.mib(), plan.jvmOptions)
                         : List.of("-Xmx" + heapMib() + "m"));
-        options.addAll(plan.jvmOptions);
+        options.add("-D" + ServerMain.WARM_UP_PROPERTY + "=" + plan.warmedUp);
+options.addAll(plan.jvmOptions);
         var server = new ServerProcess(folder, id, options, detached);
         servers.add(server);
         return server;

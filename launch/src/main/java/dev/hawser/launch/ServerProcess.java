@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One server of a {@link LocalCluster}, through all its restarts. Any thread may call it. */
 public final class ServerProcess {
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
-    private static final int STOP_TIMEOUT_SECONDS = 20;
+    private static final int STOP_TIMEOUT_SECONDS = 30;
     private static final int HTTP_TIMEOUT_MILLIS = 10_000;
     private static final int POLL_MILLIS = 50;
     private static final int LOG_TAIL_CHARS = 4_000;

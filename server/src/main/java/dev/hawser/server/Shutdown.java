@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * the control loop.
  */
 final class Shutdown {
-    private static final long STEP_PATIENCE_MICROS = Micros.ofSeconds(5);
+    private static final long DRAIN_PATIENCE_MICROS = Micros.ofSeconds(13);
+    private static final long HAND_OVER_PATIENCE_MICROS = Micros.ofSeconds(5);
 
     private final Control control;
     private final @Nullable LocalReplicas replicas;
     private final @Nullable Gateway gateway;
     private final Runnable fallSilent;
-    private final Patience patience;
+
     private final CompletableFuture<Void> halted = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> drained;
     private volatile boolean begun;
@@ -30,7 +31,6 @@ final class Shutdown {
         this.replicas = replicas;
         this.gateway = gateway;
         this.fallSilent = fallSilent;
-        this.patience = new Patience(control.loop(), STEP_PATIENCE_MICROS);
     }
 
     /** Any thread may ask. */
@@ -47,7 +47,7 @@ final class Shutdown {
         control.loop().execute(() -> {
             if (!begun) {
                 begun = true;
-                patience.await(drainGateway()::isDone, this::handOver);
+                new Patience(control.loop(), DRAIN_PATIENCE_MICROS).await(drainGateway()::isDone, this::handOver);
             }
         });
         return halted;
@@ -70,7 +70,8 @@ final class Shutdown {
         if (replicas != null) {
             replicas.beginStopping();
         }
-        patience.await(() -> replicas == null || !replicas.isHandingOver(), this::halt);
+        new Patience(control.loop(), HAND_OVER_PATIENCE_MICROS)
+                .await(() -> replicas == null || !replicas.isHandingOver(), this::halt);
     }
 
     private void closeAll() {

@@ -42,6 +42,15 @@ final class AddressBook {
         return peek();
     }
 
+    /** Returns all addresses but one, in the order in which they would be dialled. */
+    List<String> allBut(String avoided) {
+        List<String> all = new ArrayList<>(given);
+        Collections.rotate(all, -nextGiven);
+        all.addAll(learned);
+        all.remove(avoided);
+        return all;
+    }
+
     /** Makes the address the next, if it is still known. */
     void turnTo(String address) {
         for (int passed = 0; passed < 2 * size() && !peek().equals(address); passed++) {

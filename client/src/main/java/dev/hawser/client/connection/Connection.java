@@ -29,6 +29,7 @@ public final class Connection {
     private final Troubles troubles;
     private @Nullable Timer ticker;
     private @Nullable Session session;
+    private @Nullable Move move;
     private long cluster;
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
@@ -108,11 +109,15 @@ public final class Connection {
 
     public void reconnect(String reason) {
         if (session != null) {
-            itinerary.turnTo(session.address);
-            abandon(session, reason);
-            // The gateway has not failed, and turns may be waiting, so there is no pause.
-            redial.ringBy(loop.nowMicros());
+            moveAtOnce(session, session.address, reason);
         }
+    }
+
+    private void moveAtOnce(Session current, String address, String reason) {
+        itinerary.turnTo(address);
+        abandon(current, reason);
+        // The gateway has not failed, and turns may be waiting, so there is no pause.
+        redial.ringBy(loop.nowMicros());
     }
 
     public void send(ToGateway message) {
@@ -135,6 +140,7 @@ public final class Connection {
     public void close(Problem why) {
         troubles.onClosed(why);
         redial.cancel();
+        endMove();
         lookout.onSessionEnded();
         if (ticker != null) {
             ticker.cancel();
@@ -177,6 +183,9 @@ public final class Connection {
         current.renew(tokens.current());
         probe();
         lookout.onProbed(current);
+        if (move != null) {
+            move.tick();
+        }
         if (itinerary.tickAndShouldLeave(current.ageTicks(), health.reachesAllShares())) {
             abandon(current, "it cannot reach some of the open shares");
         }
@@ -207,6 +216,8 @@ public final class Connection {
             onWelcome(from, welcome);
         } else if (message instanceof ToProcess.Goodbye goodbye) {
             onGoodbye(from, goodbye.problem());
+        } else if (message instanceof ToProcess.Closing) {
+            beginMove(from);
         } else if (message instanceof ToProcess.Gateways gateways) {
             itinerary.learn(gateways.addresses());
         } else if (message instanceof ToProcess.Pulse pulse) {
@@ -228,6 +239,24 @@ public final class Connection {
         probe();
         health.review();
         listener.onWelcome(welcome);
+    }
+
+    private void beginMove(Session closing) {
+        endMove();
+        move = new Move(
+                dialer,
+                itinerary.allBut(closing.address),
+                () -> listener.helloAhead(cluster, tokens.current()),
+                address -> moveAtOnce(closing, address, "it is about to stop"),
+                () -> send(new ToGateway.Leave()));
+        move.tryNext();
+    }
+
+    private void endMove() {
+        if (move != null) {
+            move.cancel();
+            move = null;
+        }
     }
 
     private void onGoodbye(Session from, Problem problem) {
@@ -254,6 +283,7 @@ public final class Connection {
     private void abandon(Session lost, Problem problem) {
         troubles.onLost(lost, itinerary.isGiven(lost.address), problem, loop.nowMicros());
         lost.close();
+        endMove();
         lookout.onSessionEnded();
         session = null;
         tokens.refresh();
@@ -265,6 +295,9 @@ public final class Connection {
     public interface Listener {
         /** Says what the process holds, to start a session. */
         ToGateway.Hello hello(long cluster, String token);
+
+        /** Says what the process holds, so that a gateway gets ready for it. This changes nothing in the process. */
+        ToGateway.Hello helloAhead(long cluster, String token);
 
         /** A session has begun. Nothing that was sent before is known to it. */
         void onWelcome(ToProcess.Welcome welcome);

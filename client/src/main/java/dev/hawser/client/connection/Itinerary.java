@@ -29,6 +29,10 @@ final class Itinerary {
         addresses().turnTo(address);
     }
 
+    List<String> allBut(String avoided) {
+        return addresses().allBut(avoided);
+    }
+
     /** Returns where to send a scout, or null if every other gateway has one. */
     @Nullable
     String toScout(String silent, int alreadyOut) {

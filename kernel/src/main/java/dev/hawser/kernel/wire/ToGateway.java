@@ -154,6 +154,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Answers {@code Closing}. The gateway ignores later attempts, and says goodbye once the earlier ones have their verdicts. */
+    record Leave() implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(16);
+        }
+    }
+
     /** Says that the process has all its shares up to the view, from another session. Later frames start there. */
     record Have(long view) implements ToGateway {
         @Override
@@ -187,6 +195,7 @@ public sealed interface ToGateway extends Message {
             case 12 -> readHello(in).as(Hello.Role.OPERATOR);
             case 13 -> readHello(in).as(Hello.Role.SHORTCUT);
             case 14 -> new Have(in.readVarint());
+            case 16 -> new Leave();
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

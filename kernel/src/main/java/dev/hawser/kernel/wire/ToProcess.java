@@ -154,6 +154,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Says that the gateway will stop within seconds. It serves as usual until the process has gone, or has sent {@code Leave}. */
+    record Closing() implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(18);
+        }
+    }
+
     /** Replaces the addresses that {@link Welcome} gave. A session can outlive all the other gateways that it knew. */
     record Gateways(List<String> addresses) implements ToProcess {
         @Override
@@ -201,6 +209,7 @@ public sealed interface ToProcess extends Message {
             case 14 -> new AdminReply(in.readInt(), in.readString());
             case 15 -> new Gateways(in.readList(ByteReader::readString));
             case 16 -> new HotKey(in.readInt(), Key.read(in), in.readString());
+            case 18 -> new Closing();
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

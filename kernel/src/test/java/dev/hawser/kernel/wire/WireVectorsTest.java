@@ -87,6 +87,7 @@ class WireVectorsTest {
         messages.put("probe", new ToGateway.Probe(128));
         messages.put("renew", new ToGateway.Renew("newer"));
         messages.put("admin", new ToGateway.Admin(4, "status", "{}"));
+        messages.put("leave", new ToGateway.Leave());
         messages.put("have", new ToGateway.Have(TIME));
         return messages;
     }
@@ -135,6 +136,7 @@ class WireVectorsTest {
         messages.put("resolved", new ToProcess.Resolved(3, ToProcess.Resolution.EXPIRED, 0));
         messages.put("pulse", new ToProcess.Pulse(128, TIME, List.of(300)));
         messages.put("adminReply", new ToProcess.AdminReply(4, "{}"));
+        messages.put("closing", new ToProcess.Closing());
         messages.put("gateways", new ToProcess.Gateways(List.of("127.0.0.1:7400")));
         messages.put("hotKey", new ToProcess.HotKey(7, KEY, "127.0.0.1:7400"));
         return messages;

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** A running server, with everything that was opened for it. */
 public final class HostedServer {
     private static final Logger LOG = LoggerFactory.getLogger(HostedServer.class);
-    private static final int STOP_TIMEOUT_SECONDS = 15;
+    private static final int STOP_TIMEOUT_SECONDS = 25;
     private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(30);
 
     /** What to close, the last opened first. */

@@ -1,5 +1,9 @@
 package dev.hawser.server.host;
 
+import java.io.PrintStream;
+import java.nio.charset.Charset;
+import java.util.concurrent.Callable;
+
 /** Sets up the SLF4J provider that Hawser's own programs ship with. Must run before the first logger is made. */
 public final class Logging {
     private static final String PREFIX = "org.slf4j.simpleLogger.";
@@ -20,7 +24,26 @@ public final class Logging {
         setDefault("showShortLogName", "true");
     }
 
-    private static void setDefault(String name, String value) {
+    /** Drops what this thread logs during the task. The provider has no filters, but writes to whatever is standard error. */
+static void silently(Callable<?> task) throws Exception {
+  Thread silent = Thread.currentThread();
+  PrintStream real = System.err;
+  System.setErr(new PrintStream(real, true, Charset.defaultCharset()) {
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      if (!Thread.currentThread().equals(silent)) {
+        super.write(bytes, offset, length);
+      }
+    }
+  });
+  try {
+    task.call();
+  } finally {
+    System.setErr(real);
+  }
+}
+
+private static void setDefault(String name, String value) {
         System.getProperties().putIfAbsent(PREFIX + name, value);
     }
 }

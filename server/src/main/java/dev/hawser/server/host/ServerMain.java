@@ -2,6 +2,7 @@ package dev.hawser.server.host;
 
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
+import dev.hawser.server.host.warmup.WarmUp;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -13,7 +14,10 @@ public final class ServerMain {
     /** The exit status after a mistake that a restart does not mend. */
     public static final int WRONG_CONFIGURATION = 78;
 
-    private static final int FAILED = 70;
+    /** Set to {@code false}, it saves a second or two of processor time at the start, which suits tests. */
+public static final String WARM_UP_PROPERTY = "hawser.warmUp";
+
+private static final int FAILED = 70;
     private static final String MONITOR_REQUEST_SECONDS = "10";
 
     private ServerMain() {}
@@ -34,7 +38,10 @@ public final class ServerMain {
         // Without a limit, a few requests that never end would hold all of the monitor's threads.
         System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MONITOR_REQUEST_SECONDS);
         Logger log = LoggerFactory.getLogger(ServerMain.class);
-        // State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
+        if (!"false".equals(System.getProperty(WARM_UP_PROPERTY))) {
+startWarmUp(log);
+}
+// State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
         Consumer<Throwable> halt = failure -> {
             boolean mistake = failure instanceof StartupException;
             try {
@@ -58,5 +65,17 @@ public final class ServerMain {
                 config.data(),
                 Runtime.getRuntime().maxMemory() >> 20);
         Thread.currentThread().join();
+}
+
+private static void startWarmUp(Logger log) {
+  var thread = new Thread(() -> {
+    try {
+      Logging.silently(WarmUp::run);
+    } catch (Exception harmless) {
+      log.warn("The warm-up failed, so this server's first commits will be slow", harmless);
     }
+  }, "warm-up");
+  thread.setDaemon(true);
+  thread.start();
+}
 }

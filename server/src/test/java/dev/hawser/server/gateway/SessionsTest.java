@@ -136,6 +136,11 @@ class SessionsTest {
         ScriptedProcess busy = scene.process(scene.yard);
         Attempt attempt = scene.submit(busy, scene.yard);
         CompletableFuture<Void> drained = scene.gateway.drain();
+        scene.runMillis(100);
+        for (ScriptedProcess process : List.of(idle, busy)) {
+            process.takeOne(ToProcess.Closing.class);
+            process.say(new ToGateway.Leave());
+        }
         scene.submit(busy, scene.yard);
         scene.runMillis(100);
         assertThat(idle.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
@@ -146,6 +151,22 @@ class SessionsTest {
         busy.takeOne(ToProcess.Committed.class);
         assertThat(busy.take(ToProcess.Refused.class)).isEmpty();
         assertThat(busy.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+        assertThat(drained).isDone();
+    }
+
+    @Test
+    void aProcessWithNoticeIsServedUntilItHasMovedOrTenSecondsAreUp() {
+        ScriptedProcess process = scene.process(scene.yard);
+        CompletableFuture<Void> drained = scene.gateway.drain();
+        for (int second = 0; second < 10; second++) {
+            assertThat(drained).isNotDone();
+            Attempt attempt = scene.submit(process, scene.yard);
+            scene.first.vote(attempt, new Vote.Committed(Scene.START));
+            scene.runMillis(1_010);
+            process.takeOne(ToProcess.Committed.class);
+        }
+        process.takeOne(ToProcess.Closing.class);
+        assertThat(process.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
         assertThat(drained).isDone();
     }
 

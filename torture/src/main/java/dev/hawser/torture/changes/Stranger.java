@@ -25,7 +25,9 @@ final class Stranger {
                 address,
                 ByteBuffer.allocate(8 + hello.length)
                         .putInt(Preamble.CLIENT.magic())
-                        .putInt(hello.length).put(hello).array());
+                        .putInt(hello.length)
+                        .put(hello)
+                        .array());
     }
 
     static String asServer(String address) throws IOException {
@@ -35,7 +37,8 @@ final class Stranger {
                         .putInt(Preamble.PEER.magic())
                         .putInt(Integer.BYTES)
                         .putInt(GREETING_TAG)
-                        .putInt(OLD_VERSION).array());
+                        .putInt(OLD_VERSION)
+                        .array());
     }
 
     private static String knock(String address, byte[] words) throws IOException {

@@ -201,13 +201,17 @@ final class Connection implements Link.Listener {
             services.counts().sessionsDropped++;
             dismiss(new Problem(Code.TRY_ELSEWHERE, "the session has been silent for too long"));
         } else if (session != null) {
-            if (silenceMicros > TURN_SILENCE_MICROS) {
+            if (isSilent()) {
                 session.endTurns();
             }
             tellOfGateways();
             session.frames().tick();
             session.checkExpiry();
         }
+    }
+
+    boolean isSilent() {
+        return silenceMicros > TURN_SILENCE_MICROS;
     }
 
     private void tellOfGateways() {

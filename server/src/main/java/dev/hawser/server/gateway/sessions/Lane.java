@@ -33,7 +33,6 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
 public final class Lane {
     private static final long TICK_MICROS = Micros.ofMillis(50);
-    private static final long DRAIN_PATIENCE_MICROS = Micros.ofSeconds(2);
     private static final int MAX_REQUESTS = 32_768;
     private static final int MAX_REQUESTS_PER_SESSION = 16_384;
     private static final long MAX_REQUEST_BYTES = 256 << 20;
@@ -45,7 +44,7 @@ public final class Lane {
     private final Map<Long, Connection> connections = new LinkedHashMap<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final AtomicLong sessionNumbers;
-    private long drainingMicros;
+    private final Closing closing = new Closing(TICK_MICROS);
 
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
     public record Shared(
@@ -168,13 +167,7 @@ public final class Lane {
     }
 
     private void drain() {
-        drainingMicros += TICK_MICROS;
-        for (Connection connection : List.copyOf(connections.values())) {
-            Session session = connection.session();
-            if (session == null || !session.hasCommitsInFlight() || drainingMicros > DRAIN_PATIENCE_MICROS) {
-                connection.dismiss(Reception.DRAINING);
-            }
-        }
+        closing.tick(List.copyOf(connections.values()));
         if (connections.isEmpty()) {
             drained.complete(null);
         }

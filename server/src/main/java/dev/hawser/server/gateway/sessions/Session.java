@@ -40,6 +40,8 @@ final class Session implements Caller {
     private long identifiedAtMicros;
     private boolean renewing;
     private @Nullable String nextToken;
+    private boolean hasNotice;
+    private boolean leaving;
     private boolean closed;
 
     Session(
@@ -86,6 +88,9 @@ final class Session implements Caller {
         } else if (message instanceof ToGateway.Have have) {
             ByteReader.require(!services.routes().isImpossible(have.view()), "a view lies far in the future");
             frames.skipTo(have.view());
+        } else if (message instanceof ToGateway.Leave) {
+            ByteReader.require(hasNotice, "only a gateway that is closing can be left");
+            leave();
         } else if (message instanceof ToGateway.Close close) {
             frames.closeShare(close.share());
         } else if (message instanceof ToGateway.Renew renew) {
@@ -98,7 +103,7 @@ final class Session implements Caller {
 
     private void submit(Attempt attempt, int bytes) {
         // A process that is about to be sent elsewhere submits the attempt again there, and a refusal would fail it.
-        if (services.reception().isDraining()) {
+        if (isLeaving()) {
             return;
         }
         if (origins.admit(attempt.id())) {
@@ -140,6 +145,25 @@ final class Session implements Caller {
                 && services.routes().loop().nowMicros() - identifiedAtMicros >= identity.validForMicros()) {
             dismiss.accept(new Problem(Code.UNAUTHENTICATED, "the token has expired"));
         }
+    }
+
+    /** Tells the process that the gateway is closing, and returns false if it has been told before. */
+    boolean giveNotice() {
+        if (hasNotice) {
+            return false;
+        }
+        hasNotice = true;
+        send(new ToProcess.Closing());
+        return true;
+    }
+
+    void leave() {
+        leaving = true;
+    }
+
+    /** A shortcut needs no notice, as its process has another session. */
+    boolean isLeaving() {
+        return leaving || (shortcut && services.reception().isDraining());
     }
 
     boolean isOperators() {

@@ -1,0 +1,70 @@
+package dev.hawser.server.host.warmup;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import dev.hawser.replication.world.Disk;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Files in memory. */
+final class ToyDisk implements Disk {
+    private final Map<String, Bytes> files = new TreeMap<>();
+
+    @Override
+    public List<String> list() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public File open(String name) {
+        return files.computeIfAbsent(name, unused -> new Bytes());
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        files.put(to, Objects.requireNonNull(files.remove(from)));
+    }
+
+    @Override
+    public void delete(String name) {
+        files.remove(name);
+    }
+
+    @Override
+    public void syncFolder() {}
+
+    private static final class Bytes implements File {
+        private byte[] bytes = new byte[0];
+
+        @Override
+        public long size() {
+            return bytes.length;
+        }
+
+        @Override
+        public void read(long position, ByteBuffer into) {
+            into.put(bytes, (int) position, into.remaining());
+        }
+
+        @Override
+        public void write(long position, ByteBuffer from) {
+            if (position + from.remaining() > bytes.length) {
+                truncate(position + from.remaining());
+            }
+            from.get(bytes, (int) position, from.remaining());
+        }
+
+        @Override
+        public void truncate(long size) {
+            bytes = Arrays.copyOf(bytes, (int) size);
+        }
+
+        @Override
+        public void sync() {}
+
+        @Override
+        public void close() {}
+    }
+}

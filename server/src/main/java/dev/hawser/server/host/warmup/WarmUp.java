@@ -1,0 +1,77 @@
+package dev.hawser.server.host.warmup;
+
+import java.util.ArrayList;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.directory.Founding;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import dev.hawser.replication.world.Mailbox;
+import java.util.Map;
+import dev.hawser.server.directory.Member;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.Server;
+import dev.hawser.server.ServerSettings;
+
+/** Has a toy cluster commit, lose a server in good order, and commit again. It shares nothing with the real server. */
+public final class WarmUp {
+    private static final int SERVERS = 3;
+    private static final int GROUPS = 2;
+    private static final int ROUNDS = 40;
+    private static final long ROUND_MICROS = Micros.ofMillis(5);
+    private static final long STEP_MICROS = Micros.ofSeconds(1);
+    private static final List<String> SHARES = List.of("a", "b");
+
+    private final ToyLoop loop = new ToyLoop();
+    private final List<Server> servers = new ArrayList<>();
+
+    private WarmUp() {}
+
+    /** Returns how many transactions committed after the hand-over. */
+    public static int run() throws IOException {
+        var warmUp = new WarmUp();
+        warmUp.startServers();
+        return warmUp.play();
+    }
+
+    private void startServers() throws IOException {
+        List<Member> members = new ArrayList<>();
+        for (int id = 1; id <= SERVERS; id++) {
+            members.add(new Member(id, "toy:" + id, true, true, ""));
+        }
+        Map<Mailbox, Mesh.Receiver> receivers = new HashMap<>();
+        for (Member member : members) {
+            var world = new ToyWorld(member.id(), loop, new ToyDisk(), receivers);
+            Server.found(world.disk(), new Founding(1, members, SERVERS, GROUPS));
+            ServerSettings settings = ServerSettings.of(member, List.of()).withReplication(ReplicationSettings.tiny());
+            servers.add(Server.start(settings, world, Authenticator.ALLOW_ALL));
+        }
+        loop.runFor(2 * STEP_MICROS);
+    }
+
+    private int play() {
+        var mover = new ToyProcess(loop, servers.get(0), 1);
+        var stayer = new ToyProcess(loop, servers.get(1), 2);
+        loop.runFor(ROUND_MICROS);
+        mover.open(SHARES);
+        stayer.open(SHARES);
+        loop.runFor(STEP_MICROS);
+        work(0, mover, stayer);
+
+        var moved = new ToyProcess(loop, servers.get(2), mover);
+        servers.get(0).stop();
+        loop.runFor(STEP_MICROS);
+        work(ROUNDS, moved, stayer);
+        return moved.commits();
+    }
+
+    private void work(int firstRound, ToyProcess one, ToyProcess other) {
+        for (int round = firstRound; round < firstRound + ROUNDS; round++) {
+            one.work(round);
+            other.work(round);
+            loop.runFor(ROUND_MICROS);
+        }
+    }
+}
