@@ -45,11 +45,12 @@ logs() { sees "$2" on "$1" journalctl --unit hawser --output cat; }
 # set_up N ZONE: a new machine, installed as docs/configuration.md says.
 set_up() {
   make_machine "$1"
-  cp "$archive" security/{authority.pem,server.pem,server.key,token-keys.json} "port-$1/root/"
+  cp "$archive" "port-$1/root/hawser.tar.gz"
+  cp security/{authority.pem,server.pem,server.key,token-keys.json} "port-$1/root/"
   on "$1" bash -ec '
     cd /root
     useradd --system --user-group hawser
-    mkdir -p /opt/hawser /etc/hawser && tar -xzf hawser-*.tar.gz -C /opt/hawser --strip-components 1
+    mkdir -p /opt/hawser /etc/hawser && tar -xzf hawser.tar.gz -C /opt/hawser --strip-components 1
     cp /opt/hawser/etc/hawser.toml /etc/hawser/
     install -o hawser -m 400 authority.pem server.pem server.key token-keys.json /etc/hawser/
     cp /opt/hawser/etc/hawser.service /etc/systemd/system/
@@ -86,11 +87,13 @@ restart() {
   done
 }
 
+# make_cluster [FUNCTION]: the function is given each machine's number before its server first starts.
 make_cluster() {
   step "Making a cluster"
   set_up 1 a
   set_up 2 b
   set_up 3 c
+  for n in 1 2 3; do ${1:-true} $n; done
   init 1 --replicas 3 --zones 2=b,3=c
   enable 1 2 3
   whole

@@ -23,6 +23,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
 | [returning-servers](returning-servers.md) | Why did a server's return cost more than its loss? |
+| [handing-over](handing-over.md) | Why did a planned restart stall commits for as long as a crash? |
 | [twins](twins.md) | How is a second server with one id told from a restart? |
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
@@ -37,6 +38,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [collector](collector.md) | Which collector, and why does a cold start fall behind? |
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
+| [versions](versions.md) | How do we know that a format has changed? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |
 | [operator-drill](operator-drill.md) | What happens when a stranger follows the operations guide under load? |
 | **Checking** | |

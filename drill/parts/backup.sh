@@ -1,7 +1,7 @@
 # Backup under load, and a restore of it into a cluster of another shape.
 make_cluster
 java -XX:+UseSerialGC -cp "desk/lib/*" "$drill/Clerk.java" >clerk.log 2>&1 &
-start_load 25
+start_load
 await 60 grep confirmed clerk.log
 
 step "Backup"
@@ -9,7 +9,7 @@ confirmed=$(grep confirmed clerk.log | tail -n 2 | awk 'NR == 1 { print $2 }')
 hawser backup port.backup
 step "Checking it"
 hawser restore --check port.backup
-end_load
+end_load_without_failures
 
 step "Restore"
 for n in 1 2 3; do signal $n KILL && stop $n; done
@@ -30,6 +30,5 @@ step "An application of the old cluster is told"
 sees "not the cluster" cat clerk.log
 [[ $(hawser get clerk/left tallies last | jq .number) == "$left" ]]
 
-start_load 2 # It first audits the data that it finds.
-wait "$load"
-tail -n 1 load.log
+start_bench --warmup 0s --duration 2s # It first audits the data that it finds.
+await_verdict

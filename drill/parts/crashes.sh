@@ -1,6 +1,6 @@
 # The table of failures: servers that crash, freeze or lose power.
 make_cluster
-start_load 130
+start_load
 
 step "A server crashed, and systemd starts it"
 signal 1 KILL
@@ -32,6 +32,14 @@ step "No group has a majority"
 stop 1 2
 sees "group 0.* no majority" hawser status
 start 1 2
+whole
+
+step "Replace a dead server"
+power_off 2
+set_up 5 b
+enable 5
+ready 5
+hawser remove 2
 whole
 
 end_load

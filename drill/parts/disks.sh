@@ -1,6 +1,6 @@
 # The table of failures: disks that are lost, full, damaged or old.
 make_cluster
-start_load 130
+start_load
 
 step "A disk is lost, and the new one fills up"
 stop 3

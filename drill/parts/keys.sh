@@ -20,7 +20,7 @@ openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 3650 
   -keyout own/authority.key -out own/authority.pem 2>/dev/null
 cat security/authority.pem own/authority.pem >both/authority.pem
 cp both/authority.pem trusted.pem
-start_load 310
+start_load
 
 step "Rotate the token key"
 hawser security init --folder next >/dev/null
@@ -55,4 +55,4 @@ restart 1 2 3
 (($(days_left 1) == 364))
 
 cp both/authority.pem trusted.pem
-end_load
+end_load_without_failures

@@ -1,6 +1,6 @@
-# "Changing machines", in the order of the guide.
+# "Changing machines", but for a dead server, which is in crashes.sh.
 make_cluster
-start_load 330
+start_load
 
 step "Add a server"
 set_up 4 a
@@ -40,17 +40,9 @@ hawser remove 2
 stop 2
 empty_data 2
 
-step "Replace a dead server"
-power_off 4
-set_up 5 b
-enable 5
-ready 5
-hawser remove 4
-whole
-
 step "Add groups"
 hawser grow --groups 8
 whole
 says '8 groups' cat status.log
 
-end_load
+end_load_without_failures

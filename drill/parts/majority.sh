@@ -7,7 +7,7 @@ lose_majority() {
 }
 
 make_cluster
-start_load 130
+start_load
 
 step "Get the server back"
 lose_majority 3 2 3

@@ -1,6 +1,6 @@
 # The table of failures: an operator's mistakes, and what 'status' names.
 make_cluster
-start_load 90
+start_load
 
 step "A second server with one id"
 set_up 5 b

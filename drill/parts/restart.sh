@@ -1,9 +1,8 @@
-# A rolling restart alone, which must fail no transaction. It needs processor time to spare.
+# A rolling restart.
 make_cluster
-start_load 70
+start_load
 
 step "Restart or upgrade"
 restart 1 2 3
 
-end_load
-nothing_failed
+end_load_without_failures

@@ -30,7 +30,7 @@ public final class ClusterPlan {
     int zones;
     int firstPort;
     boolean secured;
-boolean warmedUp;
+    boolean warmedUp;
     boolean forRestore;
     Router router = (from, to, address) -> address;
 
@@ -100,12 +100,12 @@ boolean warmedUp;
     }
 
     /** Has the servers warm up as those of {@code hawser server} do. Tests would only be slowed by that. */
-public ClusterPlan warmedUp() {
-warmedUp = true;
-return this;
-}
+    public ClusterPlan warmedUp() {
+        warmedUp = true;
+        return this;
+    }
 
-/** Founds a cluster that serves nothing until a backup has been restored into it. */
+    /** Founds a cluster that serves nothing until a backup has been restored into it. */
     public ClusterPlan forRestore() {
         forRestore = true;
         return this;

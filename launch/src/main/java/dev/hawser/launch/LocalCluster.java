@@ -117,7 +117,7 @@ public final class LocalCluster implements AutoCloseable {
                         ? FixedHeap.options(Jdk.newest(), memory.mib(), plan.jvmOptions)
                         : List.of("-Xmx" + heapMib() + "m"));
         options.add("-D" + ServerMain.WARM_UP_PROPERTY + "=" + plan.warmedUp);
-options.addAll(plan.jvmOptions);
+        options.addAll(plan.jvmOptions);
         var server = new ServerProcess(folder, id, options, detached);
         servers.add(server);
         return server;

@@ -25,25 +25,25 @@ public final class Logging {
     }
 
     /** Drops what this thread logs during the task. The provider has no filters, but writes to whatever is standard error. */
-static void silently(Callable<?> task) throws Exception {
-  Thread silent = Thread.currentThread();
-  PrintStream real = System.err;
-  System.setErr(new PrintStream(real, true, Charset.defaultCharset()) {
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-      if (!Thread.currentThread().equals(silent)) {
-        super.write(bytes, offset, length);
-      }
+    static void silently(Callable<?> task) throws Exception {
+        Thread silent = Thread.currentThread();
+        PrintStream real = System.err;
+        System.setErr(new PrintStream(real, true, Charset.defaultCharset()) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                if (!Thread.currentThread().equals(silent)) {
+                    super.write(bytes, offset, length);
+                }
+            }
+        });
+        try {
+            task.call();
+        } finally {
+            System.setErr(real);
+        }
     }
-  });
-  try {
-    task.call();
-  } finally {
-    System.setErr(real);
-  }
-}
 
-private static void setDefault(String name, String value) {
+    private static void setDefault(String name, String value) {
         System.getProperties().putIfAbsent(PREFIX + name, value);
     }
 }

@@ -15,9 +15,9 @@ public final class ServerMain {
     public static final int WRONG_CONFIGURATION = 78;
 
     /** Set to {@code false}, it saves a second or two of processor time at the start, which suits tests. */
-public static final String WARM_UP_PROPERTY = "hawser.warmUp";
+    public static final String WARM_UP_PROPERTY = "hawser.warmUp";
 
-private static final int FAILED = 70;
+    private static final int FAILED = 70;
     private static final String MONITOR_REQUEST_SECONDS = "10";
 
     private ServerMain() {}
@@ -39,9 +39,9 @@ private static final int FAILED = 70;
         System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MONITOR_REQUEST_SECONDS);
         Logger log = LoggerFactory.getLogger(ServerMain.class);
         if (!"false".equals(System.getProperty(WARM_UP_PROPERTY))) {
-startWarmUp(log);
-}
-// State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
+            startWarmUp(log);
+        }
+        // State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
         Consumer<Throwable> halt = failure -> {
             boolean mistake = failure instanceof StartupException;
             try {
@@ -65,17 +65,19 @@ startWarmUp(log);
                 config.data(),
                 Runtime.getRuntime().maxMemory() >> 20);
         Thread.currentThread().join();
-}
-
-private static void startWarmUp(Logger log) {
-  var thread = new Thread(() -> {
-    try {
-      Logging.silently(WarmUp::run);
-    } catch (Exception harmless) {
-      log.warn("The warm-up failed, so this server's first commits will be slow", harmless);
     }
-  }, "warm-up");
-  thread.setDaemon(true);
-  thread.start();
-}
+
+    private static void startWarmUp(Logger log) {
+        var thread = new Thread(
+                () -> {
+                    try {
+                        Logging.silently(WarmUp::run);
+                    } catch (Exception harmless) {
+                        log.warn("The warm-up failed, so this server's first commits will be slow", harmless);
+                    }
+                },
+                "warm-up");
+        thread.setDaemon(true);
+        thread.start();
+    }
 }

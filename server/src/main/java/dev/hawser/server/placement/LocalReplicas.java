@@ -163,7 +163,7 @@ public final class LocalReplicas {
         LocalReplica directoryReplica = running.get(Directory.GROUP);
         Directory directory = control.copy().latest();
         if (directoryReplica != null && directoryReplica.isLeading() && directory != null) {
-            Planner.next(directory.layout(), control.liveness()::isSteady)
+            Planner.next(directory.layout(), control.liveness()::isSteady, control.liveness()::takesReplicas)
                     .ifPresent(step -> planning.run(answer -> {
                         LOG.info("Next step of placement: {}", step);
                         control.client().submit(step, answer);

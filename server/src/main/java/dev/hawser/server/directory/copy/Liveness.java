@@ -35,7 +35,12 @@ public final class Liveness {
         return ifUp(server) != null;
     }
 
-    /** Tells whether the server can hold replicas, and has been up for a while. */
+    public boolean takesReplicas(int server) {
+  Heard heard = ifUp(server);
+  return heard != null && heard.heartbeat().takesReplicas();
+}
+
+/** Tells whether the server can hold replicas, and has been up for a while. */
     public boolean isSteady(int server) {
         Heard heard = ifUp(server);
         return heard != null

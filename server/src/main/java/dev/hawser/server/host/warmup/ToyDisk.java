@@ -1,8 +1,8 @@
 package dev.hawser.server.host.warmup;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import dev.hawser.replication.world.Disk;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,17 +1,18 @@
 package dev.hawser.server.host.warmup;
 
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
 import java.util.Comparator;
 import java.util.HashSet;
-import dev.hawser.kernel.runtime.Loop;
 import java.util.PriorityQueue;
-import java.util.random.RandomGenerator;
 import java.util.Set;
 import java.util.SplittableRandom;
-import dev.hawser.kernel.runtime.Timer;
+import java.util.random.RandomGenerator;
 
 /** A loop on the caller's thread, whose clock jumps to the next task. */
 final class ToyLoop implements Loop {
-    private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::atMicros).thenComparingLong(Task::number));
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::atMicros).thenComparingLong(Task::number));
     private final Set<Long> cancelled = new HashSet<>();
     private final RandomGenerator random = new SplittableRandom(1);
     private long nowMicros;

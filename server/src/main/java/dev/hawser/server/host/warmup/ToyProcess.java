@@ -1,24 +1,23 @@
 package dev.hawser.server.host.warmup;
 
-import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.kernel.objects.Fields;
-import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.runtime.Link;
-import java.util.List;
-import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.server.Server;
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
-
-import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.Server;
+import dev.hawser.server.gateway.access.Identity;
+import java.util.List;
 
 /** Just enough of a client to keep a gateway busy. It is also the gateway's end of its link. */
 final class ToyProcess implements Link {
@@ -26,7 +25,7 @@ final class ToyProcess implements Link {
     private static final long LEASE_MICROS = Micros.ofMillis(50);
 
     private final Loop loop;
-private final long origin;
+    private final long origin;
     private final Link.Listener gateway;
     private List<Integer> shares = List.of();
     private long view;
@@ -34,7 +33,7 @@ private final long origin;
     private int commits;
 
     ToyProcess(Loop loop, Server server, long origin) {
-this.loop = loop;
+        this.loop = loop;
         this.origin = origin;
         gateway = server.accept(0, this);
         say(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()));
@@ -42,7 +41,7 @@ this.loop = loop;
 
     /** Takes another's place at another gateway. */
     ToyProcess(Loop loop, Server server, ToyProcess earlier) {
-this.loop = loop;
+        this.loop = loop;
         origin = earlier.origin;
         shares = earlier.shares;
         view = earlier.view;
@@ -77,7 +76,9 @@ this.loop = loop;
 
     private void submit(TxId id, List<Integer> touched, Key key) {
         List<Write> writes = List.of(new Change.Put(key, Fields.of("at", new byte[] {1})));
-        List<Part> parts = touched.stream().map(share -> new Part(share, List.of(key), List.of(), writes)).toList();
+        List<Part> parts = touched.stream()
+                .map(share -> new Part(share, List.of(key), List.of(), writes))
+                .toList();
         say(new ToGateway.Submit(new Attempt(id, 1, 0, view, 0, parts)));
     }
 

@@ -1,12 +1,12 @@
 package dev.hawser.server.host.warmup;
 
-import dev.hawser.replication.world.Disk;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
-import java.util.Map;
 import dev.hawser.replication.world.Mesh;
-import dev.hawser.server.admin.Usage;
 import dev.hawser.server.World;
+import dev.hawser.server.admin.Usage;
+import java.util.Map;
 
 /** One toy server's world. All its loops are the same one, and the receivers are those of the whole toy cluster. */
 record ToyWorld(int self, ToyLoop loop, Disk disk, Map<Mailbox, Mesh.Receiver> receivers) implements World, Mesh {

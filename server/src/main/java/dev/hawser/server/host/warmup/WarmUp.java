@@ -1,19 +1,19 @@
 package dev.hawser.server.host.warmup;
 
-import java.util.ArrayList;
-import dev.hawser.server.gateway.access.Authenticator;
-import dev.hawser.server.directory.Founding;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import dev.hawser.replication.world.Mailbox;
-import java.util.Map;
-import dev.hawser.server.directory.Member;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
+import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.gateway.access.Authenticator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Has a toy cluster commit, lose a server in good order, and commit again. It shares nothing with the real server. */
 public final class WarmUp {

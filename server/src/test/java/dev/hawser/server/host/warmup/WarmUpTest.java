@@ -1,8 +1,9 @@
 package dev.hawser.server.host.warmup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class WarmUpTest {
     /** A warm-up that got stuck early would do no harm, so nothing else would notice. */
