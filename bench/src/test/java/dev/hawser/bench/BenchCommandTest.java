@@ -8,25 +8,24 @@ import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionOptions;
+import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Holdings;
 import dev.hawser.bench.workload.Note;
 import dev.hawser.bench.workload.Storm;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import dev.hawser.bench.plan.Waits;
-import org.junit.jupiter.api.condition.DisabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,21 +64,25 @@ class BenchCommandTest {
     }
 
     @Test
-@DisabledOnOs(OS.WINDOWS)
-void aSignalEndsTheLoadAndTheChecksFollow() throws IOException {
-  String endless = "moves" + TINY.replace("2s", "60m") + " --connect " + cluster.addresses() + " --json " + folder.resolve("json");
-  var status = CompletableFuture.supplyAsync(() -> bench(endless));
-  assertThat(Waits.until(() -> printed.toString().contains("Starting"), Duration.ofMinutes(2))).isTrue();
+    @DisabledOnOs(OS.WINDOWS)
+    void aSignalEndsTheLoadAndTheChecksFollow() throws IOException {
+        String endless = "moves" + TINY.replace("2s", "60m") + " --connect " + cluster.addresses() + " --json "
+                + folder.resolve("json");
+        var status = CompletableFuture.supplyAsync(() -> bench(endless));
+        assertThat(Waits.until(() -> printed.toString().contains("Starting"), Duration.ofMinutes(2)))
+                .isTrue();
 
-  new ProcessBuilder("sh", "-c", "kill -USR1 " + ProcessHandle.current().pid()).start();
+        new ProcessBuilder("sh", "-c", "kill -USR1 " + ProcessHandle.current().pid()).start();
 
-  assertThat(status.orTimeout(2, TimeUnit.MINUTES).join()).as(printed.toString()).isZero();
-  assertThat(report().get("durationSeconds").asInt()).isLessThan(120);
-  assertThat(report().get("comparedCopies").asInt()).isPositive();
-}
+        assertThat(status.orTimeout(2, TimeUnit.MINUTES).join())
+                .as(printed.toString())
+                .isZero();
+        assertThat(report().get("durationSeconds").asInt()).isLessThan(120);
+        assertThat(report().get("comparedCopies").asInt()).isPositive();
+    }
 
-@Test
-void partsMeetThroughTheClusterAndAreMerged() throws IOException {
+    @Test
+    void partsMeetThroughTheClusterAndAreMerged() throws IOException {
         String run = "storm" + TINY + " --connect " + cluster.addresses() + " --run parts";
         var first = CompletableFuture.supplyAsync(() -> bench(run + " --part 0/2 --result " + folder.resolve("0")));
         assertThat(bench(run + " --part 1/2 --jvms 2 --result " + folder.resolve("1")))

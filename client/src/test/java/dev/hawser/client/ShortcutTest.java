@@ -35,7 +35,12 @@ class ShortcutTest extends ClientStory {
     void aShortcutResumesFromTheViewAndIsAlmostSilentWhileIdle() {
         assertThat(leader.take(ToGateway.Hello.class))
                 .isEqualTo(new ToGateway.Hello(
-                        1, ScriptedGateway.CLUSTER, "", 100, List.of(YARD, BERTH), ToGateway.Hello.Role.SHORTCUT));
+                        ToGateway.VERSION,
+                        ScriptedGateway.CLUSTER,
+                        "",
+                        100,
+                        List.of(YARD, BERTH),
+                        ToGateway.Hello.Role.SHORTCUT));
 
         loop.passMillis(10_000);
         assertThat(leader.takeAll(ToGateway.class)).hasSize(6).hasOnlyElementsOfType(ToGateway.Probe.class);

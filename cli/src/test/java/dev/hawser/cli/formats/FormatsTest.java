@@ -82,8 +82,8 @@ class FormatsTest {
                 .isNotEmpty();
         assertThat(known)
                 .withFailMessage(
-                        "The format '%s' has changed. Raise %s.%s, and run this test again",
-                        format, className, constant)
+                        "The format '%s' has changed. Raise %s.%s. Only if no release has version %d, change its fingerprint in %s to %s",
+                        format, className, constant, version, VERSIONS, fingerprint)
                 .containsExactly(prefix + fingerprint);
     }
 

@@ -59,7 +59,8 @@ final class StatusDigest {
                 groups.stream().flatMap(group -> group.entry.leaving().stream()).anyMatch(replies::containsKey);
         return !discarding
                 && groups.stream().allMatch(GroupView::isSettled)
-                && Planner.next(directory.layout(), replies::containsKey, replies::containsKey).isEmpty();
+                && Planner.next(directory.layout(), replies::containsKey, replies::containsKey)
+                        .isEmpty();
     }
 
     private List<String> problems() {

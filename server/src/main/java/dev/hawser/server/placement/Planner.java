@@ -26,12 +26,12 @@ public final class Planner {
     private final Layout layout;
     private final IntPredicate isSteady;
     private final IntPredicate isAvailable;
-private final List<Integer> activeStores;
+    private final List<Integer> activeStores;
     private final Map<Integer, Integer> replicaCounts = new TreeMap<>();
     private final Map<Integer, Integer> leaderCounts = new TreeMap<>();
 
     private Planner(Layout layout, IntPredicate isSteady, IntPredicate isAvailable) {
-this.isAvailable = isAvailable;
+        this.isAvailable = isAvailable;
         this.layout = layout;
         this.isSteady = isSteady;
         activeStores = layout.activeStores();
@@ -42,12 +42,12 @@ this.isAvailable = isAvailable;
     }
 
     /**
- * Returns the next step, if there is one to take now.
- *
- * @param isAvailable holds for the steady servers, and for those that will be if they stay up
- */
-public static Optional<Command> next(Layout layout, IntPredicate isSteady, IntPredicate isAvailable) {
-var planner = new Planner(layout, isSteady, isAvailable);
+     * Returns the next step, if there is one to take now.
+     *
+     * @param isAvailable holds for the steady servers, and for those that will be if they stay up
+     */
+    public static Optional<Command> next(Layout layout, IntPredicate isSteady, IntPredicate isAvailable) {
+        var planner = new Planner(layout, isSteady, isAvailable);
         return planner.nextMove().or(planner::nextLeader);
     }
 
@@ -87,11 +87,18 @@ var planner = new Planner(layout, isSteady, isAvailable);
     private void addOptions(GroupEntry group, int from, boolean vacates, List<Option> options) {
         List<Integer> staying =
                 group.wanted().stream().filter(server -> server != from).toList();
-        List<Integer> targets = activeStores.stream().filter(to -> isAvailable.test(to) && !group.wanted().contains(to) && !group.leaving().contains(to)).toList();
-// A replacement is worth its few seconds' wait, or the replica would be copied to the wrong zone first.
-int fewestMates = targets.stream().mapToInt(to -> layout.zoneMates(to, staying)).min().orElse(0);
-for (int to : targets) {
-if (isSteady.test(to) && layout.zoneMates(to, staying) == fewestMates) {
+        List<Integer> targets = activeStores.stream()
+                .filter(to -> isAvailable.test(to)
+                        && !group.wanted().contains(to)
+                        && !group.leaving().contains(to))
+                .toList();
+        // A replacement is worth its few seconds' wait, or the replica would be copied to the wrong zone first.
+        int fewestMates = targets.stream()
+                .mapToInt(to -> layout.zoneMates(to, staying))
+                .min()
+                .orElse(0);
+        for (int to : targets) {
+            if (isSteady.test(to) && layout.zoneMates(to, staying) == fewestMates) {
                 int zoneGain = layout.zoneMates(from, staying) - layout.zoneMates(to, staying);
                 int loadGap = group.number() == Directory.GROUP
                         ? 0

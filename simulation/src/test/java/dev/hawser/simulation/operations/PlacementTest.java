@@ -88,22 +88,22 @@ class PlacementTest {
     }
 
     @Test
-void aDeadServersReplicasWaitForItsReplacementInTheSameZone() {
-  var site = Site.running(3, 4, "east", "west", "north", "east");
-  site.crash(3);
-  site.add(5, "north");
-  site.runFor(1);
+    void aDeadServersReplicasWaitForItsReplacementInTheSameZone() {
+        var site = Site.running(3, 4, "east", "west", "north", "east");
+        site.crash(3);
+        site.add(5, "north");
+        site.runFor(1);
 
-  site.admin("remove", Order.forServer(3));
+        site.admin("remove", Order.forServer(3));
 
-  site.awaitStatus(status -> {
-    assertThat(status.groups()).noneMatch(group -> group.wanted().containsAll(List.of(1, 4)));
-    return status.settled() && status.problems().isEmpty();
-  });
-}
+        site.awaitStatus(status -> {
+            assertThat(status.groups()).noneMatch(group -> group.wanted().containsAll(List.of(1, 4)));
+            return status.settled() && status.problems().isEmpty();
+        });
+    }
 
-@Test
-void aMoveToAServerThatDiesIsTakenBack() {
+    @Test
+    void aMoveToAServerThatDiesIsTakenBack() {
         var site = Site.ofThree();
         site.add(4, "");
         while (site.status().groups().stream().noneMatch(GroupStatus::moving)) {

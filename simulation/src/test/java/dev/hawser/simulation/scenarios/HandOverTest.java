@@ -1,13 +1,13 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.kernel.runtime.Micros;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
+import org.junit.jupiter.api.Test;
 
 /** What is planned costs a few round trips, of 1 ms here, and fails nothing. */
 class HandOverTest {
@@ -58,7 +58,11 @@ class HandOverTest {
     }
 
     private static Writers writersAcrossGroups(Scenario story) {
-        var writers = new Writers(story, 3).repeat("across", (writer, tx) -> story.shares.forEach(share -> writer.share(share).counter("n").add(tx, 1)));
+        var writers = new Writers(story, 3)
+                .repeat(
+                        "across",
+                        (writer, tx) -> story.shares.forEach(
+                                share -> writer.share(share).counter("n").add(tx, 1)));
         story.passMillis(500);
         writers.resetScore();
         return writers;

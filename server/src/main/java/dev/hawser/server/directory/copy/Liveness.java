@@ -36,11 +36,11 @@ public final class Liveness {
     }
 
     public boolean takesReplicas(int server) {
-  Heard heard = ifUp(server);
-  return heard != null && heard.heartbeat().takesReplicas();
-}
+        Heard heard = ifUp(server);
+        return heard != null && heard.heartbeat().takesReplicas();
+    }
 
-/** Tells whether the server can hold replicas, and has been up for a while. */
+    /** Tells whether the server can hold replicas, and has been up for a while. */
     public boolean isSteady(int server) {
         Heard heard = ifUp(server);
         return heard != null
