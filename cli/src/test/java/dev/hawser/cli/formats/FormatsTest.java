@@ -132,9 +132,9 @@ class FormatsTest {
     }
 
     private static byte[] flush() throws ReflectiveOperationException {
-        Method seal = Class.forName("dev.hawser.replication.wal.Flush")
-                .getDeclaredMethod("seal", Slice.class, long.class, long.class, long.class);
-        seal.setAccessible(true);
-        return ((ByteBuffer) seal.invoke(null, Slice.of(new byte[64]), 1, 2, 3)).array();
+        Method header = Class.forName("dev.hawser.replication.wal.Flush")
+                .getDeclaredMethod("withHeader", Slice.class, long.class, long.class, long.class);
+        header.setAccessible(true);
+        return ((ByteBuffer) header.invoke(null, Slice.of(new byte[64]), 1, 2, 3)).array();
     }
 }
