@@ -21,6 +21,22 @@ We chose passing. With the same backlog its unluckiest ticket waits 30% longer, 
 still go strictly by age, so `storm` is unchanged. An older ticket that comes to the front now often finds a younger one granted, so it waits
 twice the usual turn, not 10 ms, before it takes the turn away.
 
+## What shows that nobody starves
+
+The test first bounded the longest wait by three mean waits. That is not true of passing (1.48 s against 1.1), so the bound became 2 s. A second reader then planted
+five faults in the queues, and the bound caught none:
+
+| Planted | Longest wait that the test saw |
+|---|---|
+| Nothing, over nine seeds | 1.29 to 1.81 s |
+| A ticket at the front holds nobody off; or fails to for one newcomer in eight | 1.66 s; 1.57 s |
+| Writers of one key do not go by age | 1.72 s |
+| A grant does not look for older tickets again | 1.42 s |
+| One ticket is never woken | 1.26 s, as only waits that ended were counted |
+
+So no bound on the wait can tell them from chance. The test now checks at each grant the two rules from which progress follows: writers of one key go by age, and an older
+neighbour is passed only while it waits for a still older one. That catches all five. The bound stays, and counts those who still wait.
+
 ## Leases at the leader
 
 The same runs showed single handoffs of up to 1.4 s. A lease began only when the gateway had sent the view, and was ended only by the gateway. So a
