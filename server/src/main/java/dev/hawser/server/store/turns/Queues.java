@@ -45,11 +45,12 @@ final class Queues {
     void leave(Ticket ticket) {
         allClaims.remove(ticket.claims(), ticket.seniority);
         moveTo(Ticket.Stage.LEFT, ticket);
-        ticket.behind.sort(Comparator.comparing(next -> next.seniority));
+        if (ticket.ahead != null) {
+            ticket.ahead.behind.remove(ticket);
+        }
         for (Ticket next : ticket.behind) {
-            if (next.stage == Ticket.Stage.BEHIND) {
-                takePlace(next);
-            }
+            next.ahead = null;
+            takePlace(next);
         }
     }
 
@@ -78,6 +79,7 @@ final class Queues {
             return false;
         }
         ahead.behind.add(ticket);
+        ticket.ahead = ahead;
         ticket.hasBeenBehind = true;
         moveTo(Ticket.Stage.BEHIND, ticket);
         if (ahead.stage == Ticket.Stage.BEHIND) {

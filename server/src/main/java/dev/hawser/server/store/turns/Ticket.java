@@ -3,8 +3,11 @@ package dev.hawser.server.store.turns;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One transaction's place in the queues for the keys that it claims. */
 final class Ticket {
@@ -18,11 +21,17 @@ final class Ticket {
         LEFT
     }
 
+    private static final Comparator<Ticket> BY_SENIORITY = Comparator.comparing(ticket -> ticket.seniority);
+
     final ToGroup.QueueForTurn request;
     final Seniority seniority;
 
-    /** Younger tickets that need no second look until this one has left. */
-    final List<Ticket> behind = new ArrayList<>();
+    /** Younger tickets that need no second look until this one has left, the oldest first. */
+    final Set<Ticket> behind = new TreeSet<>(BY_SENIORITY);
+
+    /** The ticket that has this one behind it. */
+    @Nullable
+    Ticket ahead;
 
     private final long queuedAtMicros;
 

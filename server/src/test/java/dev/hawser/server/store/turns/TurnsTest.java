@@ -140,6 +140,20 @@ class TurnsTest {
         assertThat(turns.holdOff(stalled, false)).as("the older may still win").isNull();
     }
 
+    /** A ticket can wait for hours, and would keep the claims of all who came and went behind it meanwhile. */
+    @Test
+    void thoseWhoLeaveTheQueueAreForgottenByTheTicketAhead() {
+        Attempt holder = increment();
+        Attempt quitter = increment();
+        queue(holder);
+        queue(quitter);
+        assertThat(turns.isAwaited(holder.id())).isTrue();
+
+        turns.leave(quitter.id(), 1);
+
+        assertThat(turns.isAwaited(holder.id())).isFalse();
+    }
+
     @Test
     void leasesAllowForTheUsualWayToTheHolder() {
         for (int turn = 0; turn < 50; turn++) {
