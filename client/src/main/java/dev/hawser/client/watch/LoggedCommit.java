@@ -5,6 +5,7 @@ import dev.hawser.TransactionId;
 import dev.hawser.client.raw.RawChanges;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import java.util.ArrayList;
@@ -46,6 +47,11 @@ final class LoggedCommit implements Commit, RawChanges {
 
     @Override
     public long time() {
+        return Doubt.commitTimeOf(earliest);
+    }
+
+    @Override
+    public long visibleFrom() {
         return earliest.time();
     }
 

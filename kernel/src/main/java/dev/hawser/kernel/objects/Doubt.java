@@ -22,10 +22,30 @@ public record Doubt(TxId id, List<Span> spans, List<Integer> otherShares) {
     public static final KeyRange KEYS = new KeyRange(Key.RESERVED.successor(), KeyRange.ALL.to());
 
     private static final String FIELD = "doubt";
+    private static final String COMMITTED_FIELD = "committed";
 
     /** Attempts of one id can be in doubt side by side, so each has its own key. */
     public static Key keyOf(TxId id, int attempt) {
         return KEYS.from().plus(id.sortable()).plusLong(attempt);
+    }
+
+    /**
+     * Returns the change by which the entry that settles a commit tells its true time, which is below the entry's own.
+     * The same entry then deletes the doubt, so no copy ever holds the field.
+     */
+    public static Change committedAt(Key doubt, long time) {
+        return new Change.Patch(doubt, Fields.of(COMMITTED_FIELD, new ByteWriter().writeVarint(time).toArray()));
+    }
+
+    /** Returns the time of the commit that made the entry, whether or not it was in doubt. */
+    public static long commitTimeOf(LogEntry entry) {
+        if (Change.read(entry.changes().reader()) instanceof Change.Patch first && KEYS.contains(first.key())) {
+            Slice time = Fields.find(first.fields(), COMMITTED_FIELD);
+            if (time != null) {
+                return time.reader().readVarint();
+            }
+        }
+        return entry.time();
     }
 
     public byte[] toObject() {

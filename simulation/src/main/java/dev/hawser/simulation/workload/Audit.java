@@ -1,7 +1,11 @@
 package dev.hawser.simulation.workload;
 
 import dev.hawser.InDoubtException;
+import dev.hawser.Commit;
 import dev.hawser.Outcome;
+import dev.hawser.TransactionId;
+import java.util.HashMap;
+import java.util.Map;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
@@ -31,6 +35,7 @@ public final class Audit {
     private final Checker checker = new Checker();
     private final Model model = new Model();
     private final List<Job> jobs = new ArrayList<>();
+    private final Map<TransactionId, Long> toldTimes = new HashMap<>();
     private long lastValue;
     private List<Read> finalState = List.of();
 
@@ -119,6 +124,7 @@ public final class Audit {
         record(new Event.Settled(finalState));
         Report report = checker.check();
         Violation.require(report.isClean(), report::toString);
+        jobs.forEach(this::checkToldTime);
         if (jobs.stream().allMatch(job -> job.fate() != Fate.UNKNOWN)) {
             model.check();
         }
@@ -148,6 +154,20 @@ public final class Audit {
         } catch (InDoubtException e) {
             note(() -> client + " finds " + subject + " in doubt at " + snapshot.time());
         }
+    }
+
+    /** Every watcher must be given a commit under one time, even if it was in doubt in some shares and not in others. */
+    void told(SimulatedClient client, Commit commit) {
+        long first = toldTimes.computeIfAbsent(commit.id(), unused -> commit.time());
+        Violation.require(
+                first == commit.time(), () -> client + " was told of " + commit + ", and another watcher of " + first);
+    }
+
+    private void checkToldTime(Job job) {
+        Long told = toldTimes.get(job.id());
+        Violation.require(
+                told == null || job.fate() != Fate.COMMITTED || told == job.time(),
+                () -> job + " committed at " + job.time() + ", but watchers were told " + told);
     }
 
     void record(Event event) {

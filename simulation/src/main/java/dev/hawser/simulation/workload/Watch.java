@@ -49,6 +49,7 @@ final class Watch implements Watcher {
                 client.name(), audit.nowNanos(), number, snapshot.time(), changes.isCatchUp(), shares, commits, reads));
         checkChangesCover(reads, changed, snapshot);
         checkTimesRise(changes, snapshot);
+        changes.commits().forEach(commit -> audit.told(client, commit));
     }
 
     private void checkChangesCover(List<Read> reads, List<ListId> changed, Snapshot snapshot) {
@@ -66,7 +67,7 @@ final class Watch implements Watcher {
 
     private void checkTimesRise(Changes changes, Snapshot snapshot) {
         List<Long> times = new ArrayList<>();
-        changes.commits().forEach(commit -> times.add(commit.time()));
+        changes.commits().forEach(commit -> times.add(commit.visibleFrom()));
         times.add(snapshot.time());
         Violation.require(
                 times.equals(times.stream().sorted().toList()),

@@ -3,7 +3,9 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.Commit;
 import dev.hawser.InDoubtException;
+import java.util.ArrayList;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
@@ -38,6 +40,25 @@ class ParkingTest {
 
         assertThat(story.await(waiting.ended()).fate()).isEqualTo(Fate.COMMITTED);
         assertThat(story.length(bystander, lists.get(0))).isEqualTo(2);
+        story.recoverAndJudge(sender, bystander);
+    }
+
+    @Test
+    void aWatcherGetsAParkedCommitUnderItsTrueTimeAndHearsThatItIsLate() {
+        List<Commit> told = new ArrayList<>();
+        bystander.hawser().watch(bystander.loop(), (snapshot, changes) -> told.addAll(changes.commits()));
+        Runnable mend = story.loseBallotsOf("share1");
+        Job parked = story.startAppending(sender, lists);
+        story.passMillis(2_200);
+        Job meanwhile = story.append(bystander, story.newLists(List.of("share0")));
+
+        mend.run();
+        story.passMillis(1_000);
+
+        assertThat(told).extracting(Commit::id).containsExactly(meanwhile.id(), parked.id());
+        assertThat(told).extracting(Commit::time).containsExactly(meanwhile.time(), parked.time());
+        assertThat(told).extracting(Commit::isLate).containsExactly(false, true);
+        assertThat(told.get(1).visibleFrom()).isGreaterThan(meanwhile.time());
         story.recoverAndJudge(sender, bystander);
     }
 

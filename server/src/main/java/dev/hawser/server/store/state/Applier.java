@@ -151,6 +151,9 @@ public final class Applier {
         state.last = Math.max(state.last, time);
         Attempt attempt = prepared.attempt();
         publish(attempt, prepared.isParked() ? ++state.last : time, (part, entry) -> {
+            if (prepared.isParked()) {
+                entry.apply(Doubt.committedAt(Doubt.keyOf(id.id(), id.number()), time));
+            }
             makeWrites(attempt, part, time, entry);
             if (prepared.isParked()) {
                 liftDoubt(attempt, entry);
