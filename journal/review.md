@@ -10,7 +10,7 @@ bugs lie just outside that.
    prepared, was told "committed at t" with t below its own proposal, and logged that. The invariant then failed in the log itself, so on every
    replica and at every restart. Votes from a group outside the attempt also kept a tally from ever being complete. A commit below the proposal now counts as a no, and only participants
    are counted. We considered putting a digest of the attempt in every vote and ledger record. That would also keep the second use
-   atomic, but costs bytes on every commit to protect a process from itself. `ReusedIdTest`.
+   atomic, but costs bytes on every commit to protect a process from itself. `ReusedIdTest`. A second use is now kept out altogether: see [adopting-ids](adopting-ids.md).
 2. **One lawful commit could stop a leader.** A place in a list is a few bytes, but it may respread its neighbours. 8,000 inserts at one anchor, with ids of 900 bytes, made a
    feed step of 171 MB, and the mesh takes 96. No limit on the attempt can prevent that, as the size depends on the state. A step over 38 MB is now left out of the feed:
    hubs find a gap and copy afresh, and watchers get a catch-up. On one embedded server, that commit stopped the server before and commits now. `FeedTailTest`.

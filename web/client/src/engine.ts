@@ -28,7 +28,7 @@ export class Engine implements ConnectionListener {
     this.connection = new Connection(urls, openSocket, tokens, this);
     this.requests = new Requests(this.connection);
     this.openings = new Openings(this.connection, this.requests, this.views);
-    this.calls = new Calls(this.connection, this.views, this.ids);
+    this.calls = new Calls(this.connection, this.requests, this.views, this.ids);
   }
 
   /** Resolves at the first welcome. */

@@ -110,6 +110,21 @@ test('an id serves once, and not after it has been resolved', async () => {
   expect(await run(fenced)).toMatchObject({ status: 'aborted', reason: 'fenced' });
 });
 
+test('of the processes that use one id, exactly one commits', async () => {
+  const processes = [await cluster.connect(), await cluster.connect(), await cluster.connect()];
+  const counters = [];
+  for (const hawser of processes) counters.push((await hawser.create('rivals')).counter('count'));
+  const counter = counters[0]!;
+  const run = (hawser: Hawser, id: string) => hawser.tryTransact((tx) => counter.add(tx, 1), { id });
+  const [shared, handedOver] = [processes[0]!.newTransactionId(), processes[0]!.newTransactionId()];
+
+  const outcomes = await Promise.all(processes.map((hawser) => run(hawser, shared)));
+  expect(outcomes.map(({ status }) => status).sort()).toEqual(['committed', 'refused', 'refused']);
+  expect(await run(processes[1]!, handedOver)).toMatchObject({ status: 'committed' });
+  expect(await run(processes[0]!, handedOver)).toMatchObject({ status: 'refused', reason: 'invalid' });
+  expect(await processes[0]!.transact((tx) => counter.get(tx))).toBe(2);
+});
+
 test('a body that throws, is async or writes too much leaves nothing behind', async () => {
   const hawser = await cluster.connect();
   const share = await hawser.create('mistakes');

@@ -68,6 +68,7 @@ const toGateway: ToGateway[] = [
   { kind: 'resolve', request: 3, id },
   { kind: 'leave' },
   { kind: 'probe', number: 128 },
+  { kind: 'adopt', request: 5, id, adopter: -7n },
   { kind: 'renew', token: 'newer' },
   { kind: 'admin', request: 4, command: 'status', json: '{}' },
 ];
@@ -89,6 +90,7 @@ const toProcess: ToProcess[] = [
   { kind: 'adminReply', request: 4, json: '{}' },
   { kind: 'closing' },
   { kind: 'gateways', gateways: ['127.0.0.1:7400'] },
+  { kind: 'adopted', request: 5 },
   { kind: 'hotKey', share: 7, key: 'a', gateway: '127.0.0.1:7400' },
 ];
 

@@ -7,6 +7,7 @@ interface Replies {
   open: Incoming<'opened'>;
   listShares: Incoming<'shareNames'>;
   resolve: Incoming<'resolved'>;
+  adopt: Incoming<'adopted'>;
   admin: Incoming<'adminReply'>;
 }
 
@@ -45,6 +46,11 @@ export class Requests {
       });
       if (this.connection.state === 'closed') this.onTick();
     });
+  }
+
+  /** Stops repeating a request. A reply that still comes is ignored. */
+  cancel(number: number): void {
+    this.#byNumber.delete(number);
   }
 
   onWelcome(): void {

@@ -5,6 +5,7 @@ import { describeKey } from '../values/collection-keys.js';
 import type { Attempt, Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Denial, Incoming } from '../wire/to-process.js';
+import { adopt, ADOPTED_BASE } from './adoption.js';
 import type { Calls } from './calls.js';
 import { type Answer, Delivery } from './delivery.js';
 import { Draft, type Transaction } from './draft.js';
@@ -48,8 +49,13 @@ export class Call<T> {
     this.#turn = new Turn(calls.connection, id, label, this.#lastSendAtMs - marginMs);
   }
 
-  async outcome(): Promise<Outcome<T>> {
+  async outcome(mustAdopt: boolean): Promise<Outcome<T>> {
     try {
+      if (mustAdopt) {
+        const refusal = await adopt(this.calls, this.id, this.waiter);
+        if (refusal) return refusal;
+        this.#attempts = ADOPTED_BASE;
+      }
       for (;;) {
         const outcome = await this.#runOnce();
         if (outcome) return outcome;

@@ -1,4 +1,5 @@
 import type { Connection } from '../connection/connection.js';
+import type { Requests } from '../connection/requests.js';
 import { type Outcome, type Refused, refused } from '../outcomes.js';
 import type { Views } from '../view/views.js';
 import type { TransactionId } from '../wire/id.js';
@@ -19,7 +20,7 @@ export interface TransactionOptions {
   readonly label?: string;
   /** How long it may run again, wait and reconnect. The default is the connection's. */
   readonly deadlineMs?: number;
-  /** An id from `newTransactionId`, stored beforehand so that the outcome survives this process. It serves once. */
+  /** An id from `newTransactionId`, stored beforehand so that the outcome survives this process. It serves once. One from another connection is first adopted, which takes an answer from every group. */
   readonly id?: TransactionId;
 }
 
@@ -33,6 +34,7 @@ export class Calls {
 
   constructor(
     readonly connection: Connection,
+    readonly requests: Requests,
     readonly views: Views,
     private readonly ids: Ids,
   ) {}
@@ -50,7 +52,7 @@ export class Calls {
     const call = new Call(this, id, body, (options.label ?? '').slice(0, MAX_LABEL_LENGTH), options.deadlineMs);
     this.#byId.set(id, call);
     try {
-      const outcome = await call.outcome();
+      const outcome = await call.outcome(!this.ids.isOwn(id));
       if (outcome.status === 'unknown') this.ids.onUnknown(id);
       return outcome;
     } finally {

@@ -53,6 +53,11 @@ export class Ids {
     return this.#ownOrigins.has(origin) ? this.#unused.delete(id) : remember(this.#usedForOthers, id);
   }
 
+  /** Tells whether this process minted the id. No other can use that without adopting it. */
+  isOwn(id: TransactionId): boolean {
+    return this.#ownOrigins.has(parseId(id).origin);
+  }
+
   mayAcknowledge(id: TransactionId): boolean {
     return parseId(id).origin === this.#origin;
   }

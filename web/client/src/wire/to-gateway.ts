@@ -9,6 +9,7 @@ export type Question =
   | { kind: 'open'; names: readonly string[]; create: boolean }
   | { kind: 'listShares'; prefix: string }
   | { kind: 'resolve'; id: TransactionId }
+  | { kind: 'adopt'; id: TransactionId; adopter: bigint }
   | { kind: 'admin'; command: string; json: string };
 
 export type ToGateway =
@@ -56,6 +57,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return writeId(out.byte(7), message.id);
     case 'resolve':
       return writeId(out.byte(8).varint(message.request), message.id);
+    case 'adopt':
+      return writeId(out.byte(15).varint(message.request), message.id).i64(message.adopter);
     case 'leave':
       return out.byte(16);
     case 'probe':

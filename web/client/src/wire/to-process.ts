@@ -59,6 +59,7 @@ export type ToProcess =
   | { kind: 'adminReply'; request: number; json: string }
   | { kind: 'closing' }
   | { kind: 'gateways'; gateways: string[] }
+  | { kind: 'adopted'; request: number }
   | { kind: 'hotKey'; share: number; key: Key; gateway: string };
 
 /** The messages of some kinds. */
@@ -126,6 +127,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'gateways', gateways: input.list(readString) };
     case 16:
       return { kind: 'hotKey', share: input.varint(), key: input.key(), gateway: readString(input) };
+    case 17:
+      return { kind: 'adopted', request: input.varint() };
     default:
       throw new MalformedError(`${kind} is no kind of message`);
   }

@@ -45,7 +45,13 @@ public final class TransactionOptions {
                 label, HawserBuilder.requirePositive(deadline, "deadline"), id, awaitsView, durableListener);
     }
 
-    /** Uses an id from {@link Hawser#newTransactionId}. One id serves one transaction. */
+    /**
+     * Uses an id from {@link Hawser#newTransactionId}. One id serves one transaction: of all that are run with it, in any
+     * process, at most one commits, and the others are refused as {@link RefusalReason#INVALID}.
+     *
+     * <p>An id from this connection costs nothing. For any other, the cluster is first asked for its sole use, which like
+     * {@link Hawser#resolve} takes an answer from every group.
+     */
     public TransactionOptions withId(TransactionId id) {
         return new TransactionOptions(label, deadline, id, awaitsView, durableListener);
     }

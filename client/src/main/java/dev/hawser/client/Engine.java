@@ -62,7 +62,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
         openings = new Openings(loop, requests, views, this::beforeOpen);
-        calls = new Calls(loop, connection, shortcuts, views, ids);
+        calls = new Calls(loop, connection, shortcuts, views, ids, requests);
         bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings);
     }
@@ -140,6 +140,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             requests.onReply(names.request(), names);
         } else if (message instanceof ToProcess.Resolved resolved) {
             requests.onReply(resolved.request(), resolved);
+        } else if (message instanceof ToProcess.Adopted adopted) {
+            requests.onReply(adopted.request(), adopted);
         } else if (message instanceof ToProcess.AdminReply reply) {
             requests.onReply(reply.request(), reply);
         } else if (message instanceof ToProcess.Failed failed) {

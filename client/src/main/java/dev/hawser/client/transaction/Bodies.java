@@ -85,7 +85,7 @@ public final class Bodies {
         /** Ends a call that the loop has never seen, or can no longer be told of. */
         abstract void endHere(Ending ending);
 
-        /** Counts the call in, and tells whether it may start. */
+        /** Counts the call in, and tells whether it may start now. */
         final boolean admit() {
             String overload = door.countIn();
             if (overload != null) {
@@ -96,6 +96,8 @@ public final class Bodies {
                         RefusalReason.INVALID,
                         "Its id has been used before, and an id serves one transaction. Resolve it to learn the "
                                 + "earlier outcome, and take a new id to run the work again."));
+            } else if (call.options.id() != null && !ids.isOwn(call.id)) {
+                handOver(new Run.Foreign());
             } else {
                 return true;
             }

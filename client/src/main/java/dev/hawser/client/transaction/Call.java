@@ -7,6 +7,7 @@ import dev.hawser.RefusalReason;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.connection.Problems;
+import dev.hawser.client.connection.Requests;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.Fields;
@@ -27,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class Call {
     /** What the call is waiting for. */
     enum Stage {
+        /** The sole use of its id, which another process minted. Its body has not run yet. */
+        ADOPTING,
         /** Its body, which runs or is about to. */
         RUNNING,
         /** A session with room for its attempt. Its body may not have run yet. */
@@ -131,6 +134,8 @@ final class Call {
 
     @Nullable
     Turn turn;
+
+    Requests.@Nullable Request adoption;
 
     Call(TxId id, TransactionOptions options, long startMicros, long deadlineMicros, Caller caller) {
         this.id = id;

@@ -1,6 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.connection.Requests;
 import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.View;
@@ -31,9 +32,11 @@ public final class Calls {
     private final Doom doom = new Doom();
     private final Stages stages;
     private final Dispatcher dispatcher;
+    private final Adoptions adoptions;
     private final Sweeper sweeper;
 
-    public Calls(Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids) {
+    public Calls(
+            Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids, Requests requests) {
         this.loop = loop;
 
         this.connection = connection;
@@ -42,6 +45,7 @@ public final class Calls {
         this.ids = ids;
         stages = new Stages(loop, connection, shortcuts, views, ids, door);
         dispatcher = new Dispatcher(loop, connection, views, stages, doom);
+        adoptions = new Adoptions(loop, requests, stages, dispatcher);
         sweeper = new Sweeper(loop, views, stages, dispatcher);
     }
 
@@ -61,6 +65,8 @@ public final class Calls {
             dispatcher.onStopped(call, stopped.draft());
         } else if (run instanceof Run.Settled settled) {
             stages.end(call, settled.ending());
+        } else if (run instanceof Run.Foreign) {
+            adoptions.begin(call);
         } else {
             stages.enter(call, Stage.UNSENT);
         }

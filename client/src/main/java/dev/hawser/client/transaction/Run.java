@@ -16,4 +16,7 @@ sealed interface Run {
 
     /** The body has not run, because other calls already wait for room. */
     record Deferred() implements Run {}
+
+    /** The body has not run, because its id must be adopted first. */
+    record Foreign() implements Run {}
 }

@@ -42,6 +42,11 @@ final class Setbacks {
             return Ending.of(new Outcome.Unknown<>(call.publicId));
         } else if (connection.state() == ConnectionState.CLOSED) {
             return unreachable(call, connection);
+        } else if (call.adoption != null) {
+            return call.refused(
+                    RefusalReason.UNAVAILABLE,
+                    "Its id is from another connection, which takes an answer from every group. "
+                            + call.adoption.obstacle());
         } else if (call.stage == Stage.SENT || (call.stage == Stage.UNSENT && !connection.isUp())) {
             return call.refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
         }

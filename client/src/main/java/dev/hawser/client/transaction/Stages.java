@@ -116,10 +116,14 @@ final class Stages {
         call.report(ending);
     }
 
-    /** Lets go of the lines and the turn that the call holds. */
+    /** Lets go of the lines, the turn and the request that the call holds. */
     void release(Call call) {
         lines.leave(call);
         turnRequests.end(call);
+        if (call.adoption != null) {
+            call.adoption.cancel();
+            call.adoption = null;
+        }
     }
 
     /** Its old rank would put it ahead of other processes, which have waited at the leader while this one had its turn. */

@@ -69,7 +69,7 @@ final class Sweeper {
                     stages.sender.resendIfDue(call, now);
                 }
             }
-            case UNSENT, HELD_BACK -> stages.endIfRefused(call);
+            case ADOPTING, UNSENT, HELD_BACK -> stages.endIfRefused(call);
             case IN_LINE, AWAITING_TURN -> {
                 if (!stages.endIfRefused(call) && stages.sender.isTooLateToWait(call, now)) {
                     stages.giveUp(call);

@@ -71,9 +71,14 @@ public final class TransactionIds {
         return new TxId(current.owner, current.number, lastBirth.updateAndGet(last -> Math.max(last + 1, earliest)));
     }
 
+    /** Tells whether this process minted the id. No other can use that without adopting it. */
+    synchronized boolean isOwn(TxId id) {
+        return ownOrigins.contains(id.origin());
+    }
+
     /** Spends an id that the application brought. Groups would take a second call's attempts for copies of the first's. */
     synchronized boolean spend(TxId id) {
-        return ownOrigins.contains(id.origin()) ? unused.remove(id) : remember(usedForOthers, id, MAX_REMEMBERED);
+        return isOwn(id) ? unused.remove(id) : remember(usedForOthers, id, MAX_REMEMBERED);
     }
 
     long heardThrough(TxId id) {

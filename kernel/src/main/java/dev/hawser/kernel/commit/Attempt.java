@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * One run of a transaction's body. It never changes once sent, and sending it again is harmless.
  *
- * @param number counts from 1; the next attempt is made only after a denial of this one
+ * @param number counts from 1, or on from {@link #ADOPTED_BASE}; the next attempt is made only after a denial of this one
  * @param rank the transaction's place in queues for turns, lowest first, or 0 until a gateway has given it one
  * @param snapshot the time of the view that it read
  * @param heardThrough the sender has heard the outcome of each commit of this id's origin up to this time
@@ -23,6 +23,12 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
      * does nothing else while it applies them, and this many take it well under the time that starts an election.
      */
     public static final int MAX_ITEMS = 250_000;
+
+    /**
+     * A process that has adopted an id numbers its attempts from just above this, and the one that minted the id stays
+     * below. So no two attempts have the same name, and votes on one are never taken for votes on the other.
+     */
+    public static final int ADOPTED_BASE = 1 << 30;
 
     public int itemCount() {
         int count = parts.size();

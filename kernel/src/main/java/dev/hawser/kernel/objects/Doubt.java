@@ -34,7 +34,9 @@ public record Doubt(TxId id, List<Span> spans, List<Integer> otherShares) {
      * The same entry then deletes the doubt, so no copy ever holds the field.
      */
     public static Change committedAt(Key doubt, long time) {
-        return new Change.Patch(doubt, Fields.of(COMMITTED_FIELD, new ByteWriter().writeVarint(time).toArray()));
+        return new Change.Patch(
+                doubt,
+                Fields.of(COMMITTED_FIELD, new ByteWriter().writeVarint(time).toArray()));
     }
 
     /** Returns the time of the commit that made the entry, whether or not it was in doubt. */

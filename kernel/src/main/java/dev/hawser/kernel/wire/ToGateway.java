@@ -170,6 +170,20 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /**
+     * Asks for the sole use of an id that another process has minted. It fails if anybody has committed, resolved or
+     * adopted the id.
+     *
+     * @param adopter a random number other than 0, by which a repeat of this request is told from a rival's
+     */
+    record Adopt(int request, TxId id, long adopter) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(15).writeVarint(request));
+            out.writeLong(adopter);
+        }
+    }
+
     static ToGateway read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -195,6 +209,7 @@ public sealed interface ToGateway extends Message {
             case 12 -> readHello(in).as(Hello.Role.OPERATOR);
             case 13 -> readHello(in).as(Hello.Role.SHORTCUT);
             case 14 -> new Have(in.readVarint());
+            case 15 -> new Adopt(in.readInt(), TxId.read(in), in.readLong());
             case 16 -> new Leave();
             default -> throw new MalformedException("unknown kind of message " + kind);
         };

@@ -183,6 +183,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Answers {@code Adopt}: no attempt of the id has committed, and only the adopter's ever can. */
+    record Adopted(int request) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(17).writeVarint(request);
+        }
+    }
+
     /** What became of an id. */
     enum Resolution {
         COMMITTED,
@@ -209,6 +217,7 @@ public sealed interface ToProcess extends Message {
             case 14 -> new AdminReply(in.readInt(), in.readString());
             case 15 -> new Gateways(in.readList(ByteReader::readString));
             case 16 -> new HotKey(in.readInt(), Key.read(in), in.readString());
+            case 17 -> new Adopted(in.readInt());
             case 18 -> new Closing();
             default -> throw new MalformedException("unknown kind of message " + kind);
         };

@@ -17,6 +17,16 @@ public record AttemptId(TxId id, int number) implements Comparable<AttemptId> {
         return new AttemptId(attempt.id(), attempt.number());
     }
 
+    /** Tells whether it comes from a process that has adopted the id, rather than from the one that minted it. */
+    public boolean isAdopters() {
+        return number > Attempt.ADOPTED_BASE;
+    }
+
+    /** Returns how many attempts its sender has made with it. */
+    public int ordinal() {
+        return isAdopters() ? number - Attempt.ADOPTED_BASE : number;
+    }
+
     public void write(ByteWriter out) {
         id.write(out);
         out.writeVarint(number);

@@ -78,11 +78,18 @@ public sealed interface ToGroup extends Message {
         }
     }
 
-    /** Stops new attempts of the id from passing here, and asks what became of it. The answer is {@code Fenced}. */
-    record Fence(int lane, TxId id) implements ToGroup {
+    /**
+     * Stops new attempts of the id from passing here, and asks what became of it. The answer is {@code Fenced}.
+     *
+     * @param adopter the number of a process that wants its own attempts to pass still, or 0
+     */
+    record Fence(int lane, TxId id, long adopter) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
-            id.write(out.writeByte(4).writeVarint(lane));
+            id.write(out.writeByte(adopter == 0 ? 4 : 15).writeVarint(lane));
+            if (adopter != 0) {
+                out.writeLong(adopter);
+            }
         }
     }
 
@@ -197,7 +204,7 @@ public sealed interface ToGroup extends Message {
                         in.readList(ByteReader::readSlice));
             case 2 -> new Check(in.readInt(), Attempt.read(in));
             case 3 -> readBallot(in);
-            case 4 -> new Fence(in.readInt(), TxId.read(in));
+            case 4 -> new Fence(in.readInt(), TxId.read(in), 0);
             case 5 ->
                 new QueueForTurn(
                         in.readInt(),
@@ -217,6 +224,7 @@ public sealed interface ToGroup extends Message {
             case 12 -> new Rouse(in.readList(ByteReader::readInt));
             case 13 -> new Relay(in.readInt(), in.readInt(), in.readList(ByteReader::readInt), in.readSlice());
             case 14 -> readDetour(in);
+            case 15 -> new Fence(in.readInt(), TxId.read(in), in.readLong());
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

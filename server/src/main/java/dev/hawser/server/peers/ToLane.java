@@ -18,12 +18,19 @@ public sealed interface ToLane extends Message {
         }
     }
 
-    /** Answers {@code Fence}. The time is that of the commit, or 0. */
-    record Fenced(TxId id, int group, Finding finding, long time) implements ToLane {
+    /** Answers the {@code Fence} with the same id and adopter. The time is that of the commit, or 0. */
+    record Fenced(TxId id, int group, Finding finding, long time, long adopter) implements ToLane {
+        public Fenced(TxId id, int group, Finding finding, long time) {
+            this(id, group, finding, time, 0);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            id.write(out.writeByte(2));
+            id.write(out.writeByte(adopter == 0 ? 2 : 6));
             out.writeVarint(group).writeEnum(finding).writeVarint(time);
+            if (adopter != 0) {
+                out.writeLong(adopter);
+            }
         }
     }
 
@@ -57,12 +64,14 @@ public sealed interface ToLane extends Message {
     /** What a group knows of a fenced id. */
     enum Finding {
         COMMITTED,
-        /** It has not committed here, and never will. */
+        /** It has not committed here, and never will, unless by the adopter who asks. */
         NOTHING,
         /** An attempt is prepared here, so ask again. */
         UNDECIDED,
         /** It was born below the floor, and there is no record of a commit. */
-        EXPIRED
+        EXPIRED,
+        /** The adopter who asks comes too late: another has the id, or it has been resolved. */
+        TAKEN
     }
 
     static ToLane read(ByteReader in) {
@@ -73,6 +82,8 @@ public sealed interface ToLane extends Message {
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             case 4 -> new TurnNear(TxId.read(in), in.readInt());
+            case 6 ->
+                new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readLong());
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

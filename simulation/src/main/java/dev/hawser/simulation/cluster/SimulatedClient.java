@@ -2,8 +2,10 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
+import dev.hawser.TransactionId;
 import dev.hawser.client.ClientSettings;
 import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.simulation.world.SimulatedProcess;
 import dev.hawser.simulation.world.Timeline;
@@ -29,6 +31,8 @@ public final class SimulatedClient {
     private final Timeline timeline;
     private final SimulatedProcess process;
     private final Loop application;
+    private final Dialer applicationDialer;
+    private final List<String> gateways;
     private final HawserClient hawser;
     private final Map<String, Share> handles = new HashMap<>();
     private final Set<String> open = new TreeSet<>();
@@ -38,6 +42,8 @@ public final class SimulatedClient {
         this.timeline = cluster.timeline();
         this.process = process;
         this.application = process.newLoop("application", LOOP_LAG_MICROS);
+        this.applicationDialer = cluster.links().dialer(process, application);
+        this.gateways = gateways;
         Loop connection = process.newLoop("connection", LOOP_LAG_MICROS);
         Executor bodies = bodyLagMicros == 0 ? Runnable::run : process.newLoop("bodies", bodyLagMicros);
         var settings =
@@ -69,6 +75,11 @@ public final class SimulatedClient {
             open.addAll(names);
             return shares;
         });
+    }
+
+    /** Adds one to a counter in each of the shares, under any id at all, without the library and its rules for ids. */
+    public void forge(TransactionId id, String counter, List<String> shares) {
+        application.execute(() -> new Forgery(applicationDialer, gateways.get(0), id, counter, shares));
     }
 
     public void close(String share) {

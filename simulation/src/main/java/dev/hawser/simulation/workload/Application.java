@@ -76,6 +76,8 @@ public final class Application {
             forgeBirth();
         } else if (roll < 20) {
             resolveAnother();
+        } else if (roll < 22) {
+            audit.rivalries().start(client, dice.some(2, peers.get()), dice);
         } else {
             for (int left = dice.between(1, mix.burst()); left > 0 && inFlight < MAX_IN_FLIGHT; left--) {
                 transact();
@@ -167,7 +169,9 @@ public final class Application {
         TransactionId honest = client.hawser().newTransactionId();
         long birth = honest.birth() + dice.scaled(Micros.ofSeconds(1), Micros.ofSeconds(3_000));
         var forged = new TransactionId(honest.owner(), dice.generator().nextLong(), birth);
-        SharedCounter counter = client.share(dice.pick(client.openShares())).counter("forgeries");
+        String share = dice.pick(client.openShares());
+        client.forge(forged, "forgeries", List.of(share));
+        SharedCounter counter = client.share(share).counter("forgeries");
         client.hawser().runAsync(TransactionOptions.DEFAULT.withId(forged), tx -> counter.add(tx, 1));
         client.hawser().resolveAsync(forged);
     }

@@ -1,13 +1,11 @@
 package dev.hawser.simulation.workload;
 
-import dev.hawser.InDoubtException;
 import dev.hawser.Commit;
+import dev.hawser.InDoubtException;
 import dev.hawser.Outcome;
-import dev.hawser.TransactionId;
-import java.util.HashMap;
-import java.util.Map;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
+import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.checker.Checker;
@@ -24,7 +22,9 @@ import dev.hawser.simulation.model.Subject;
 import dev.hawser.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -34,6 +34,7 @@ public final class Audit {
     private final Lists lists;
     private final Checker checker = new Checker();
     private final Model model = new Model();
+    private final Rivalries rivalries = new Rivalries();
     private final List<Job> jobs = new ArrayList<>();
     private final Map<TransactionId, Long> toldTimes = new HashMap<>();
     private long lastValue;
@@ -42,6 +43,10 @@ public final class Audit {
     public Audit(SimulatedCluster cluster, Lists lists) {
         this.cluster = cluster;
         this.lists = lists;
+    }
+
+    Rivalries rivalries() {
+        return rivalries;
     }
 
     public Lists lists() {
@@ -117,6 +122,7 @@ public final class Audit {
             reads.add(Read.of(list, Lists.read(snapshot, client.share(list.share()), list)));
         }
         finalState = reads;
+        rivalries.check(client, snapshot);
     }
 
     /** Judges what has been recorded. If some outcomes are still unknown, the model cannot be replayed. */

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Commit;
 import dev.hawser.InDoubtException;
-import java.util.ArrayList;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.workload.Job;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,29 +3,113 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.Resolution;
 import dev.hawser.SharedCounter;
+import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nothing can stop a second process from using an id again for other work. That must harm nobody else. */
+/** Of all the uses of one id, at most one commits, and whole. A client that breaks the rules harms nobody else. */
 class ReusedIdTest {
     private final Scenario story = new Scenario(3, 3, 3);
     private final SimulatedClient first = story.connect();
     private final SimulatedClient second = story.connect();
-    private final TransactionOptions sameId =
-            TransactionOptions.DEFAULT.withId(first.hawser().newTransactionId());
+    private final TransactionId id = first.hawser().newTransactionId();
+    private final TransactionOptions sameId = TransactionOptions.DEFAULT.withId(id);
+
+    @Test
+    void anIdCanBeHandedToAnotherProcessAndIsThenLostToItsMinter() {
+        var adopted = (Outcome.Committed<?>) story.await(count(second, "share0", "share1"));
+
+        assertRefused(count(first, "share2"));
+        assertThat(story.await(first.hawser().resolveAsync(id))).isEqualTo(new Resolution.Committed(adopted.time()));
+        assertThat(counts()).containsExactly(1L, 1L, 0L);
+    }
+
+    @Test
+    void aSecondUseIsRefusedEvenInOtherGroups() {
+        assertThat(story.await(count(first, "share1"))).isInstanceOf(Outcome.Committed.class);
+
+        assertRefused(count(second, "share0", "share2"));
+        assertThat(counts()).containsExactly(0L, 1L, 0L);
+    }
+
+    @Test
+    void aSecondUseDoesNotBorrowTheVotesOnAnUndecidedFirst() {
+        Runnable mend = loseBallotsExceptFrom("share2");
+        count(first, "share0", "share1");
+        story.passMillis(50);
+        var rival = count(second, "share1", "share2");
+        story.passMillis(500);
+        mend.run();
+
+        assertRefused(rival);
+        assertThat(counts()).containsExactly(1L, 1L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4, 6, 8, 12, 20})
+    void ofThreeUsesAtOnceExactlyOneCommits(int minterLateMillis) {
+        SimulatedClient third = story.connect();
+        List<CompletableFuture<?>> uses = new ArrayList<>();
+        uses.add(count(second, "share0", "share1"));
+        uses.add(count(third, "share1", "share2"));
+        story.passMillis(minterLateMillis);
+        uses.add(count(first, "share2", "share0"));
+        story.passMillis(2_000);
+
+        assertThat(uses.removeIf(use -> use.join() instanceof Outcome.Committed))
+                .isTrue();
+        assertThat(uses).hasSize(2).allSatisfy(this::assertRefused);
+        assertThat(counts()).containsExactlyInAnyOrder(1L, 1L, 0L);
+    }
+
+    @Test
+    void aResolvedIdCannotBeAdopted() {
+        assertThat(story.await(first.hawser().resolveAsync(id))).isEqualTo(new Resolution.Aborted());
+
+        assertRefused(count(second, "share0"));
+    }
+
+    @Test
+    void resolvingStopsAnAdopterWhoseAttemptIsStillOnItsWay() {
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        var adopter = count(second, "share1");
+        story.passMillis(200);
+        assertThat(story.await(first.hawser().resolveAsync(id))).isEqualTo(new Resolution.Aborted());
+        mend.run();
+
+        assertThat(story.await(adopter)).isInstanceOf(Outcome.Aborted.class);
+    }
+
+    @Test
+    void anIdIsNotAdoptedWhileAGroupThatMayKnowOfItIsAway() {
+        story.cluster.silenceGroup(story.stage.groupOf("share2"));
+
+        var adopter = count(second, "share0");
+        story.passMillis(11_000);
+
+        assertThat(story.await(adopter))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.UNAVAILABLE));
+    }
 
     @Test
     void aGroupDoesNotTakeAnEarlierCommitOfTheIdForItsDecision() {
         assertThat(story.await(count(first, "share1"))).isInstanceOf(Outcome.Committed.class);
         story.passMillis(100);
 
-        story.await(count(second, "share0", "share1"));
+        second.forge(id, "count", List.of("share0", "share1"));
         story.passMillis(1_000);
 
         assertThat(counts()).containsExactly(0L, 1L, 0L);
@@ -37,13 +121,21 @@ class ReusedIdTest {
         Runnable mend = loseBallotsExceptFrom("share2");
         count(first, "share0", "share1");
         story.passMillis(50);
-        count(second, "share0", "share1", "share2");
+        second.forge(id, "count", story.shares);
         story.passMillis(500);
 
         mend.run();
         story.passMillis(5_000);
 
         assertThat(counts()).startsWith(1L, 1L);
+    }
+
+    private void assertRefused(CompletableFuture<?> use) {
+        assertThat(story.await(use))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.INVALID));
+        story.passMillis(500);
     }
 
     private Runnable loseBallotsExceptFrom(String share) {

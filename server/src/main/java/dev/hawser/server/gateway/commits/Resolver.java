@@ -21,20 +21,29 @@ import java.util.TreeSet;
 /**
  * Finds out what became of ids, by fencing each in the directory and then in every group. An outage can leave thousands
  * unknown at once, so only some are pursued at a time, and the groups keep room for the commits that follow it.
+ *
+ * <p>An adoption goes the same way, but its fences let the adopter's attempts through. It succeeds where a resolution
+ * would say <em>aborted</em>.
  */
 public final class Resolver {
     private static final long REPEAT_MICROS = Micros.ofMillis(200);
     private static final long PATIENCE_MICROS = Micros.ofSeconds(5);
     private static final int MAX_PURSUED = 64;
 
+    /** Adopters ask this group before the others. If two asked all at once, each could get some, and both would fail. */
+    private static final int ARBITER = 1;
+
     private final Routes routes;
     private final Catalog catalog;
-    private final Map<TxId, Inquiry> inquiries = new HashMap<>();
+    private final Map<Question, Inquiry> inquiries = new HashMap<>();
     private final Deque<Inquiry> waiting = new ArrayDeque<>();
     private final List<Inquiry> pursued = new ArrayList<>();
 
     /** The outcome of an id. The time is that of the commit, or 0. */
     public record Outcome(Resolution resolution, long time) {}
+
+    /** The adopter is 0 for a resolution. */
+    private record Question(TxId id, long adopter) {}
 
     public Resolver(Routes routes, Catalog catalog) {
         this.routes = routes;
@@ -43,10 +52,21 @@ public final class Resolver {
 
     /** Answers on the lane's loop, and within some seconds. */
     public void resolve(TxId id, Answer<Outcome> answer) {
-        Inquiry inquiry = inquiries.get(id);
+        inquire(new Question(id, 0), answer);
+    }
+
+    /** Answers whether the adopter now has the sole use of the id. */
+    public void adopt(TxId id, long adopter, Answer<Boolean> answer) {
+        inquire(
+                new Question(id, adopter),
+                Answer.of(outcome -> answer.accept(outcome.resolution() == Resolution.ABORTED), answer::fail));
+    }
+
+    private void inquire(Question question, Answer<Outcome> answer) {
+        Inquiry inquiry = inquiries.get(question);
         if (inquiry == null) {
-            inquiry = new Inquiry(id);
-            inquiries.put(id, inquiry);
+            inquiry = new Inquiry(question);
+            inquiries.put(question, inquiry);
             waiting.add(inquiry);
         }
         inquiry.answers.add(answer);
@@ -54,7 +74,7 @@ public final class Resolver {
     }
 
     public void take(Fenced fenced) {
-        Inquiry inquiry = inquiries.get(fenced.id());
+        Inquiry inquiry = inquiries.get(new Question(fenced.id(), fenced.adopter()));
         if (inquiry != null) {
             inquiry.take(fenced);
         }
@@ -91,12 +111,14 @@ public final class Resolver {
         final TreeSet<Integer> unsettled = new TreeSet<>();
 
         private final TxId id;
+        private final long adopter;
         private boolean anyExpired;
         private long startedAtMicros;
         private long askedAtMicros;
 
-        Inquiry(TxId id) {
-            this.id = id;
+        Inquiry(Question question) {
+            this.id = question.id();
+            this.adopter = question.adopter();
             this.startedAtMicros = routes.loop().nowMicros();
         }
 
@@ -117,8 +139,13 @@ public final class Resolver {
             }
             if (fenced.finding() == ToLane.Finding.COMMITTED) {
                 conclude(new Outcome(Resolution.COMMITTED, fenced.time()));
+            } else if (fenced.finding() == ToLane.Finding.TAKEN) {
+                conclude(new Outcome(Resolution.EXPIRED, 0));
             } else {
                 anyExpired |= fenced.finding() == ToLane.Finding.EXPIRED;
+                if (adopter != 0 && fenced.group() == ARBITER) {
+                    askAll();
+                }
                 concludeIfSettled();
             }
         }
@@ -141,7 +168,9 @@ public final class Resolver {
         }
 
         void ask(int group) {
-            routes.send(group, new ToGroup.Fence(routes.lane(), id));
+            if (adopter == 0 || group == ARBITER || !unsettled.contains(ARBITER)) {
+                routes.send(group, new ToGroup.Fence(routes.lane(), id, adopter));
+            }
         }
 
         private void concludeIfSettled() {
@@ -156,7 +185,7 @@ public final class Resolver {
         }
 
         private void end() {
-            inquiries.remove(id);
+            inquiries.remove(new Question(id, adopter));
             pursued.remove(this);
             pursueMore();
         }

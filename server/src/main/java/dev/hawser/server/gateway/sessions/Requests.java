@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -29,6 +30,9 @@ final class Requests {
     /** A request whose reply can be large counts as this large, which limits how many are under way. */
     private static final int LARGE_REPLY_BYTES = 1 << 20;
 
+    private static final Problem ID_TAKEN = new Problem(
+            Code.INVALID, "its id has been used or resolved before, or is too old, and an id serves one transaction");
+
     private final Services services;
     private final Caller caller;
     private final FrameStream frames;
@@ -52,6 +56,8 @@ final class Requests {
             open(open, bytes);
         } else if (message instanceof Resolve resolve) {
             resolve(resolve, bytes);
+        } else if (message instanceof ToGateway.Adopt adopt) {
+            adopt(adopt, bytes);
         } else if (message instanceof ListShares list) {
             list(list, bytes + LARGE_REPLY_BYTES);
         } else if (message instanceof Admin admin) {
@@ -123,6 +129,24 @@ final class Requests {
             services.resolver().resolve(resolve.id(), answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(resolve.request(), outcome.resolution(), outcome.time()));
                 frames.hurry(outcome.time());
+            }));
+        }
+    }
+
+    private void adopt(ToGateway.Adopt adopt, int bytes) {
+        ByteReader.require(adopt.adopter() != 0, "an adopter's number is 0");
+        Problem problem = null;
+        if (adopt.id().owner() != caller.identity().owner()) {
+            problem = new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
+        } else if (!origins.admit(adopt.id())) {
+            problem = Origins.TOO_MANY;
+        }
+        if (admit(adopt.request(), bytes, problem)) {
+            services.resolver().adopt(adopt.id(), adopt.adopter(), answer(adopt.request(), bytes, adopted -> {
+                caller.send(
+                        adopted
+                                ? new ToProcess.Adopted(adopt.request())
+                                : new ToProcess.Failed(adopt.request(), ID_TAKEN));
             }));
         }
     }

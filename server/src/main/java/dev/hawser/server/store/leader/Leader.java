@@ -38,7 +38,7 @@ public final class Leader {
     /** Only in handoffs this short does the waking of threads count for enough to be worth a notice to the next holder. */
     private static final long BRISK_HANDOFF_MICROS = Micros.ofMillis(2);
 
-    private record FenceRequest(Mailbox lane, TxId id) {}
+    private record FenceRequest(Mailbox lane, TxId id, long adopter) {}
 
     private final GroupContext context;
     private final GroupState state;
@@ -129,7 +129,7 @@ public final class Leader {
         } else if (message instanceof ToGroup.Check check) {
             admission.onCheck(lane(server, check.lane()), check.attempt());
         } else if (message instanceof ToGroup.Fence fence) {
-            fence(lane(server, fence.lane()), fence.id());
+            fence(lane(server, fence.lane()), fence.id(), fence.adopter());
         } else if (message instanceof ToGroup.Follow follow) {
             feeds.onFollow(server, follow);
         } else if (message instanceof ToGroup.AskLatest ask) {
@@ -170,12 +170,12 @@ public final class Leader {
     }
 
     /** Lanes repeat what is not answered, so logging each repeat would feed the very delay that causes them. */
-    private void fence(Mailbox lane, TxId id) {
-        var request = new FenceRequest(lane, id);
+    private void fence(Mailbox lane, TxId id, long adopter) {
+        var request = new FenceRequest(lane, id, adopter);
         if (!batcher.isFull() && fencing.size() < MAX_FENCING && fencing.add(request)) {
-            batcher.log(new Command.Fence(id), unused -> {
+            batcher.log(adopter == 0 ? new Command.Fence(id) : new Command.Adopt(id, adopter), unused -> {
                 fencing.remove(request);
-                context.courier().send(lane, state.findingOn(id, context.group()));
+                context.courier().send(lane, state.findingOn(id, adopter, context.group()));
             });
         }
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The other groups' votes on one attempt, as far as they have come in.
  *
- * <p>A process can send different work under one id, so some votes may be on another attempt of the same name. That may
+ * <p>A client that breaks the rules for ids can send different work under one, so some votes may be on another attempt of the same name. That may
  * spoil its own transaction, but must neither keep a group from deciding nor lead it to a time that it cannot take.
  */
 final class Tally {

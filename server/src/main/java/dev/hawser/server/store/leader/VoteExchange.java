@@ -184,7 +184,7 @@ final class VoteExchange {
             return NEW_LEADER_PATIENCE_MICROS;
         }
         // A transaction that is too large for the patience gets more of it with each attempt, and so gets through.
-        return PATIENCE_MICROS * Math.min(attempt.number(), 5);
+        return PATIENCE_MICROS * Math.min(attempt.ordinal(), 5);
     }
 
     /** Logs a no, unless the attempt slips in first. Then tells those who wait. */

@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one group has finally said of each id: its commits, denials and fences.
+ * What one group has finally said of each id: its commits, denials, fences and adoptions.
  *
  * <p>An id born below the floor can no longer commit, which is what makes it safe to forget its denials. A commit is
  * forgotten once it lies below the floor and its sender has acknowledged it, or else once it lies below the long floor.
@@ -45,14 +45,20 @@ public final class Ledger {
             return new Vote.Expired();
         }
         Denial.Reason reason = null;
+        boolean adopted = false;
         for (Verdict verdict : verdicts) {
             if (verdict.kind() == Verdict.Kind.DENIED && verdict.attempt() == attempt.number()) {
                 return new Vote.No(Denial.of(REASONS[(int) verdict.detail()]));
             } else if (verdict.kind() == Verdict.Kind.COMMITTED) {
                 reason = Denial.Reason.ID_UNUSABLE;
+            } else if (verdict.isAdoption()) {
+                adopted = true;
             } else if (verdict.kind() == Verdict.Kind.FENCED && reason == null) {
                 reason = Denial.Reason.FENCED;
             }
+        }
+        if (adopted != attempt.isAdopters()) {
+            reason = Denial.Reason.ID_UNUSABLE;
         }
         return reason == null ? null : new Vote.No(Denial.of(reason));
     }
@@ -79,11 +85,26 @@ public final class Ledger {
     }
 
     public void recordFence(TxId id) {
-        boolean alreadyShut = id.birth() < floor
-                || verdictsOn(id).stream().anyMatch(verdict -> verdict.kind() != Verdict.Kind.DENIED);
+        boolean alreadyShut = id.birth() < floor || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
         if (!alreadyShut) {
             logOf(id).add(new Verdict(Verdict.Kind.FENCED, id.birth(), 0, 0));
         }
+    }
+
+    /** Gives the id to the adopter, if nothing but denials has been recorded of it. */
+    public void recordAdoption(TxId id, long adopter) {
+        if (id.birth() >= floor && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
+            logOf(id).add(new Verdict(Verdict.Kind.FENCED, id.birth(), 0, adopter));
+        }
+    }
+
+    /** Returns the number of the id's adopter, or 0 if it has none. */
+    public long adopterOf(TxId id) {
+        return verdictsOn(id).stream()
+                .filter(Verdict::isAdoption)
+                .mapToLong(Verdict::detail)
+                .findAny()
+                .orElse(0);
     }
 
     public void raiseFloors(long newFloor, long newLongFloor) {

@@ -4,12 +4,21 @@ package dev.hawser.server.store.ledger;
  * One record of the ledger.
  *
  * @param attempt the attempt's number, or 0 for a fence
- * @param detail the time of a commit, or the reason for a denial
+ * @param detail the time of a commit, the reason for a denial, or the number of the adopter whom a fence lets through
  */
 record Verdict(Kind kind, long birth, int attempt, long detail) {
     enum Kind {
         COMMITTED,
         DENIED,
         FENCED
+    }
+
+    boolean isAdoption() {
+        return kind == Kind.FENCED && detail != 0;
+    }
+
+    /** Tells whether no further attempt of the id may pass, whoever sends it. */
+    boolean shutsTheId() {
+        return kind != Kind.DENIED && !isAdoption();
     }
 }

@@ -103,6 +103,8 @@ public final class Applier {
             park(park.attempt());
         } else if (command instanceof Command.Fence fence) {
             state.ledger.recordFence(fence.id());
+        } else if (command instanceof Command.Adopt adopt) {
+            state.ledger.recordAdoption(adopt.id(), adopt.adopter());
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
             state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));

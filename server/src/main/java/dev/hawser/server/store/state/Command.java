@@ -90,6 +90,15 @@ public sealed interface Command {
         }
     }
 
+    /** Lets only an adopter's attempts of the id pass from now on, unless the id is spoken for. */
+    record Adopt(TxId id, long adopter) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(10));
+            out.writeLong(adopter);
+        }
+    }
+
     /** Raises the ledger's floors, and forgets old deletes. */
     record Forget(long floor, long longFloor, long deletesThrough) implements Command {
         @Override
@@ -111,6 +120,7 @@ public sealed interface Command {
             case 8 ->
                 new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean(), in.readVarint());
             case 9 -> new Raise(AttemptId.read(in), in.readVarint());
+            case 10 -> new Adopt(TxId.read(in), in.readLong());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -80,17 +80,19 @@ public final class GroupState {
         return ledger.voteOn(attempt);
     }
 
-    /** Tells what became of an id, which must have been fenced. */
-    public ToLane.Fenced findingOn(TxId id, int group) {
+    /** Tells what became of an id, which must have been fenced: for that adopter, or with 0, for good. */
+    public ToLane.Fenced findingOn(TxId id, long adopter, int group) {
         long time = ledger.commitTimeOf(id);
         ToLane.Finding finding;
         if (time > 0) {
             finding = ToLane.Finding.COMMITTED;
         } else if (undecided.hasAttemptOf(id)) {
             finding = ToLane.Finding.UNDECIDED;
+        } else if (id.birth() < ledger.floor()) {
+            finding = ToLane.Finding.EXPIRED;
         } else {
-            finding = id.birth() < ledger.floor() ? ToLane.Finding.EXPIRED : ToLane.Finding.NOTHING;
+            finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
         }
-        return new ToLane.Fenced(id, group, finding, time);
+        return new ToLane.Fenced(id, group, finding, time, adopter);
     }
 }

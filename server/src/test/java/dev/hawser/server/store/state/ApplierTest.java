@@ -151,7 +151,7 @@ class ApplierTest {
         group.apply(new Command.Fence(early.id()));
         group.apply(new Command.Fence(late.id()));
 
-        assertThat(group.state().findingOn(early.id(), 1).finding()).isEqualTo(ToLane.Finding.UNDECIDED);
+        assertThat(group.state().findingOn(early.id(), 0, 1).finding()).isEqualTo(ToLane.Finding.UNDECIDED);
         assertThat(group.prepare(early)).isInstanceOf(Vote.Yes.class);
         assertDenied(group.commit(late), Denial.Reason.FENCED);
     }

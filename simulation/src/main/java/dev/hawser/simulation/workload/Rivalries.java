@@ -1,0 +1,110 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.InDoubtException;
+import dev.hawser.Outcome;
+import dev.hawser.Share;
+import dev.hawser.ShareNotOpenException;
+import dev.hawser.SharedMap;
+import dev.hawser.Snapshot;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has several processes run different work under one id. Each use signs its name in some shares, and in the end there may
+ * be the signatures of one use at most: all of them, and of a use that was not told that it had failed.
+ */
+final class Rivalries {
+    private final Map<TransactionId, List<Use>> usesById = new LinkedHashMap<>();
+
+    private static final class Use {
+        final String signature;
+        final List<String> shares;
+
+        @Nullable
+        Outcome<?> outcome;
+
+        Use(String signature, List<String> shares) {
+            this.signature = signature;
+            this.shares = shares;
+        }
+    }
+
+    void start(SimulatedClient minter, List<SimulatedClient> rivals, Dice dice) {
+        TransactionId id = minter.hawser().newTransactionId();
+        usesById.put(id, new ArrayList<>());
+        List<SimulatedClient> users = new ArrayList<>(rivals);
+        if (dice.chance(0.7)) {
+            users.add(minter);
+        }
+        for (SimulatedClient user : users) {
+            user.loop()
+                    .schedule(
+                            dice.scaled(10, 100_000),
+                            () -> use(user, id, dice.some(dice.between(1, 3), user.openShares())));
+        }
+    }
+
+    private void use(SimulatedClient user, TransactionId id, List<String> shares) {
+        if (shares.isEmpty()) {
+            return;
+        }
+        List<Use> uses = Objects.requireNonNull(usesById.get(id));
+        var use = new Use(id + " " + uses.size(), shares);
+        uses.add(use);
+        var options = TransactionOptions.DEFAULT.withId(id).withDeadline(Duration.ofSeconds(2));
+        var ended = user.hawser()
+                .runAsync(
+                        options,
+                        tx -> shares.forEach(
+                                share -> signatures(user.share(share)).put(tx, use.signature, true)));
+        user.when(ended, (outcome, failure) -> {
+            Violation.require(
+                    failure == null || failure instanceof ShareNotOpenException,
+                    () -> use.signature + " failed: " + failure);
+            use.outcome = outcome;
+        });
+    }
+
+    /** Takes a snapshot of all shares. */
+    void check(SimulatedClient client, Snapshot snapshot) {
+        usesById.forEach((id, uses) -> {
+            try {
+                long applied = uses.stream()
+                        .filter(use -> isApplied(use, client, snapshot))
+                        .count();
+                Violation.require(applied <= 1, () -> applied + " transactions committed under " + id);
+            } catch (InDoubtException stillUnderWay) {
+                // Nobody waits for these uses to end. A later recovery looks again.
+            }
+        });
+    }
+
+    private static boolean isApplied(Use use, SimulatedClient client, Snapshot snapshot) {
+        List<String> signed = use.shares.stream()
+                .filter(share -> signatures(client.share(share)).containsKey(snapshot, use.signature))
+                .toList();
+        boolean applied = !signed.isEmpty();
+        boolean asTold = use.outcome instanceof Outcome.Committed<?> committed
+                ? applied || committed.time() > snapshot.time()
+                : !applied || use.outcome == null || use.outcome instanceof Outcome.Unknown;
+        Violation.require(
+                asTold && (!applied || signed.equals(use.shares)),
+                () -> "%s wrote %s and ended as %s, but is found in %s"
+                        .formatted(use.signature, use.shares, use.outcome, signed));
+        return applied;
+    }
+
+    private static SharedMap<String, Boolean> signatures(Share share) {
+        return share.map("signatures", Boolean.class);
+    }
+}
