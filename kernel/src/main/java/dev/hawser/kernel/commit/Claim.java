@@ -10,6 +10,8 @@ import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Comparator;
+import dev.hawser.kernel.keys.KeyRange;
 
 /** Some keys that a transaction uses, and how. The marks of prepared attempts, and turns, are made of claims. */
 public record Claim(int share, Span span, Mode mode) {
@@ -26,6 +28,8 @@ public record Claim(int share, Span span, Mode mode) {
     }
 
     private static final Mode[] MODES = Mode.values();
+    private static final int FEW = 32;
+    private static final Comparator<Claim> ORDER = Comparator.comparingInt(Claim::share).thenComparing(Claim::mode).thenComparing(claim -> claim.span.from());
 
     /** Returns all that the attempt uses. */
     public static List<Claim> of(Attempt attempt) {
@@ -46,7 +50,38 @@ public record Claim(int share, Span span, Mode mode) {
                 }
             }
         }
-        return claims;
+        return withoutOverlaps(claims);
+    }
+
+    /**
+     * Returns claims on the same keys, in which no great number of ranges overlap. Whoever looks up each claim in a table
+     * then meets each entry of the table only a few times.
+     */
+    public static List<Claim> withoutOverlaps(List<Claim> claims) {
+        if (claims.size() <= FEW) {
+            return claims;
+        }
+        List<Claim> result = new ArrayList<>(claims);
+        result.removeIf(claim -> claim.span instanceof KeyRange);
+        result.addAll(joinedRanges(claims));
+        return result;
+    }
+
+    /** Returns the claims on ranges, ordered by share, mode and key, with those of a share and mode that overlap joined. */
+    public static List<Claim> joinedRanges(List<Claim> claims) {
+        List<Claim> ranges = new ArrayList<>(claims);
+        ranges.removeIf(claim -> !(claim.span instanceof KeyRange));
+        ranges.sort(ORDER);
+        List<Claim> joined = new ArrayList<>(ranges.size());
+        for (Claim next : ranges) {
+            Claim last = joined.isEmpty() ? null : joined.get(joined.size() - 1);
+            if (last == null || last.share != next.share || last.mode != next.mode || !last.span.overlaps(next.span)) {
+                joined.add(next);
+            } else if (next.span instanceof KeyRange range && range.to().compareTo(((KeyRange) last.span).to()) > 0) {
+                joined.set(joined.size() - 1, new Claim(last.share, new KeyRange(last.span.from(), range.to()), last.mode));
+            }
+        }
+        return joined;
     }
 
     public static Claim of(int share, Write write, long snapshot) {

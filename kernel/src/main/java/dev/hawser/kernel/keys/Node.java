@@ -19,6 +19,9 @@ final class Node {
     byte[] keys;
     Object[] slots;
 
+    /** The latest time of any value below this node. It stays 0 in a tree whose values have no times. */
+    long newest;
+
     Node(Object owner, boolean leaf, byte[] keys, Object[] slots) {
         this.owner = owner;
         this.leaf = leaf;
@@ -27,7 +30,12 @@ final class Node {
     }
 
     Node ownedBy(Object editor) {
-        return owner == editor ? this : new Node(editor, leaf, keys, slots.clone());
+        if (owner == editor) {
+            return this;
+        }
+        var copy = new Node(editor, leaf, keys, slots.clone());
+        copy.newest = newest;
+        return copy;
     }
 
     Node child(int index) {
@@ -37,6 +45,12 @@ final class Node {
     int childFor(byte[] key) {
         int found = PackedKeys.search(keys, 1, key);
         return found >= 0 ? found : -found - 2;
+    }
+
+    /** Returns how many of a leaf's keys are lower. */
+    int countBelow(byte[] key) {
+        int found = PackedKeys.search(keys, 0, key);
+        return found >= 0 ? found : -found - 1;
     }
 
     void insert(int index, byte[] key, Object slot) {
@@ -73,5 +87,6 @@ final class Node {
         Object[] joined = Arrays.copyOf(slots, slots.length + right.slots.length);
         System.arraycopy(right.slots, 0, joined, slots.length, right.slots.length);
         slots = joined;
+newest = Math.max(newest, right.newest);
     }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class TreeEditorTest {
@@ -57,6 +58,47 @@ class TreeEditorTest {
     }
 
     @Test
+    void findsTheFirstValueAfterATimeByLookingAtFewOthers() {
+        int[] looks = new int[1];
+        var tree = new TreeEditor<Integer>(time -> {
+            looks[0]++;
+            return time;
+        });
+        var model = new TreeMap<Key, Integer>();
+        Key newest = randomKey();
+        for (int step = 1; step < 60_000; step++) {
+            // Taking back the last write leaves the nodes above it with a time that no value has.
+            Key key = random.nextInt(4) == 0 ? newest : randomKey();
+            if (key.equals(newest) || random.nextInt(100) >= (step < 40_000 ? 80 : 20)) {
+                tree.remove(key);
+                model.remove(key);
+            } else {
+                tree.put(key, step);
+                model.put(key, step);
+                newest = key;
+            }
+            if (step % 20 == 0) {
+                tree.freeze();
+                KeyRange range = randomRange();
+                int time = step - random.nextInt(1 << random.nextInt(1, 12));
+                looks[0] = 0;
+                assertThat(tree.firstAfter(range, time)).isEqualTo(firstAfter(model, range, time));
+                assertThat(looks[0]).isLessThanOrEqualTo(2 * Node.MAX_SLOTS);
+            }
+        }
+    }
+
+    private static @Nullable Key firstAfter(NavigableMap<Key, Integer> model, KeyRange range, int time) {
+        return model.subMap(range.from(), range.to()).entrySet().stream().filter(entry -> entry.getValue() > time).map(Map.Entry::getKey).findFirst().orElse(null);
+    }
+
+    private KeyRange randomRange() {
+        Key a = randomKey();
+        Key b = randomKey();
+        return a.compareTo(b) < 0 ? new KeyRange(a, b) : new KeyRange(b, a.successor());
+    }
+
+    @Test
     void holdsKeysOfTheGreatestLength() {
         var tree = new TreeEditor<Integer>();
         Key prefix = Key.wrap(new byte[Key.MAX_DERIVED_BYTES]);
@@ -67,9 +109,7 @@ class TreeEditorTest {
     }
 
     private void assertSameInARandomRange(OrderedMap<Integer> tree, NavigableMap<Key, Integer> model) {
-        Key a = randomKey();
-        Key b = randomKey();
-        KeyRange range = a.compareTo(b) < 0 ? new KeyRange(a, b) : new KeyRange(b, a.successor());
+KeyRange range = randomRange();
         NavigableMap<Key, Integer> expected = model.subMap(range.from(), true, range.to(), false);
         assertThat(List.copyOf(contents(tree, range).entrySet())).isEqualTo(List.copyOf(expected.entrySet()));
         assertThat(tree.lastIn(range)).isEqualTo(expected.isEmpty() ? null : expected.lastKey());

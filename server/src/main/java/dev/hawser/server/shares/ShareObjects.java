@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * write is enough to validate a read, and to work out the net change since any view.
  */
 public final class ShareObjects {
-    private final TreeEditor<Stored> objects = new TreeEditor<>();
-    private final TreeEditor<Long> deleteTimes = new TreeEditor<>();
-    /** The same deletes under keys that start with their time, so that the recent and the old are found at once. */
+    private final TreeEditor<Stored> objects = new TreeEditor<>(Stored::time);
+    private final TreeEditor<Long> deleteTimes = new TreeEditor<>(Long::longValue);
+    /** The same deletes under keys that start with their time, so that the old are found at once. */
     private final TreeEditor<Key> deletesByTime = new TreeEditor<>();
 
     private long lastWrite;
@@ -83,7 +83,8 @@ public final class ShareObjects {
             return null;
         }
         if (span instanceof KeyRange range) {
-            return writtenAfter(range, time);
+            Key written = objects.firstAfter(range, time);
+return written != null ? written : deleteTimes.firstAfter(range, time);
         }
         return lastWriteOf(span.from()) > time ? span.from() : null;
     }
@@ -127,21 +128,6 @@ public final class ShareObjects {
                 rememberDelete(key, time);
             }
         }
-    }
-
-    private @Nullable Key writtenAfter(KeyRange range, long time) {
-        for (Cursor<Stored> present = objects.scan(range); present.next(); ) {
-            if (present.value().time() > time) {
-                return present.key();
-            }
-        }
-        var recent = new KeyRange(Key.EMPTY.plusLong(time + 1), Key.RESERVED);
-        for (Cursor<Key> deletes = deletesByTime.scan(recent); deletes.next(); ) {
-            if (range.contains(deletes.value())) {
-                return deletes.value();
-            }
-        }
-        return null;
     }
 
     private Stored stored(long time, byte[] object) {

@@ -69,7 +69,7 @@ public final class Turns {
         }
         Map<Integer, List<Claim>> claimsByGroup = new TreeMap<>();
         boolean asReader = false;
-        for (Claim claim : ask.claims()) {
+        for (Claim claim : Claim.withoutOverlaps(ask.claims())) {
             OpenShare share = taker.caller.share(claim.share());
             if (share == null || (!share.writable() && claim.mode() != Claim.Mode.READ)) {
                 return false;

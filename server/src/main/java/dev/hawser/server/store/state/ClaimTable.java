@@ -28,8 +28,11 @@ public final class ClaimTable<H> {
         this.order = order;
     }
 
-    /** A claim and its holder. */
-    public record Held<H>(Claim claim, H holder) {
+    /** What is kept in the order of holders. */
+interface Holding<H> { H holder(); }
+
+/** A claim and its holder. */
+    public record Held<H>(Claim claim, H holder) implements Holding<H> {
         /** Returns a key that this claim shares with an overlapping one. */
         public Key keySharedWith(Claim other) {
             Key mine = claim.span().from();
@@ -39,13 +42,34 @@ public final class ClaimTable<H> {
     }
 
     public void add(List<Claim> claims, H holder) {
+        boolean hasRanges = false;
         for (Claim claim : claims) {
-            OfShare<H> share = shares.computeIfAbsent(claim.share(), unused -> new OfShare<>());
-            List<Held<H>> peers = claim.span() instanceof Key key
-                    ? share.keys.computeIfAbsent(key, unused -> new ArrayList<>(2))
-                    : share.ranges;
-            peers.add(countBefore(peers, holder), new Held<>(claim, holder));
+            if (claim.span() instanceof Key key) {
+                addOnce(ofShare(claim).keys.computeIfAbsent(key, unused -> new ArrayList<>(2)), new Held<>(claim, holder));
+            } else {
+                hasRanges = true;
+            }
         }
+        if (hasRanges) {
+            for (HeldRanges<H> held : HeldRanges.of(claims, holder)) {
+                List<HeldRanges<H>> peers = ofShare(held.first()).ranges;
+                peers.add(countBefore(peers, holder), held);
+            }
+        }
+    }
+
+    private OfShare<H> ofShare(Claim claim) {
+        return shares.computeIfAbsent(claim.share(), unused -> new OfShare<>());
+    }
+
+    private void addOnce(List<Held<H>> peers, Held<H> held) {
+        int index = countBefore(peers, held.holder());
+        for (; index < peers.size() && peers.get(index).holder().equals(held.holder()); index++) {
+            if (peers.get(index).claim().mode() == held.claim().mode()) {
+                return;
+            }
+        }
+        peers.add(index, held);
     }
 
     /** Removes all that the holder holds, given the claims that it was added with. */
@@ -84,8 +108,9 @@ public final class ClaimTable<H> {
         if (share == null) {
             return null;
         }
-        for (Held<H> held : share.ranges) {
-            if (held.claim().span().overlaps(claim.span()) && test.test(held)) {
+        for (HeldRanges<H> ranges : share.ranges) {
+            Held<H> held = ranges.find(claim.span(), test);
+            if (held != null) {
                 return held;
             }
         }
@@ -112,7 +137,10 @@ public final class ClaimTable<H> {
         if (share == null) {
             return null;
         }
-        Held<H> last = lastBefore(limit, share.ranges, held -> held.span().overlaps(claim.span()) && test.test(held));
+        Held<H> last = null;
+        for (int i = countBefore(share.ranges, limit) - 1; i >= 0 && last == null; i--) {
+            last = share.ranges.get(i).find(claim.span(), held -> test.test(held.claim()));
+        }
         for (List<Held<H>> peers : share.keysWithin(claim.span())) {
             last = later(last, lastBefore(limit, peers, test));
         }
@@ -133,7 +161,7 @@ public final class ClaimTable<H> {
         return null;
     }
 
-    private List<Held<H>> without(List<Held<H>> peers, H holder) {
+    private <T extends Holding<H>> List<T> without(List<T> peers, H holder) {
         int from = countBefore(peers, holder);
         int to = from;
         while (to < peers.size() && peers.get(to).holder().equals(holder)) {
@@ -143,7 +171,7 @@ public final class ClaimTable<H> {
         return peers;
     }
 
-    private int countBefore(List<Held<H>> peers, H holder) {
+    private int countBefore(List<? extends Holding<H>> peers, H holder) {
         int low = 0;
         int high = peers.size();
         while (low < high) {
@@ -159,7 +187,7 @@ public final class ClaimTable<H> {
 
     private static final class OfShare<H> {
         final NavigableMap<Key, List<Held<H>>> keys = new TreeMap<>();
-        final List<Held<H>> ranges = new ArrayList<>();
+        final List<HeldRanges<H>> ranges = new ArrayList<>();
 
         Collection<List<Held<H>>> keysWithin(Span span) {
             if (span instanceof KeyRange range) {

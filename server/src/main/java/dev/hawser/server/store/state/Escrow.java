@@ -8,6 +8,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.store.state.Stakes.Stake;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Escrow {
     private final int share;
     private final Key key;
-    private final List<Part> prepared = new ArrayList<>();
+    private final List<Stake> prepared = new ArrayList<>();
     private long lowest;
     private long highest;
 
@@ -35,14 +36,11 @@ final class Escrow {
                 .marks()
                 .forEachOverlapping(new Claim(share, key, Claim.Mode.COMMUTE), held -> holders.add(held.holder()));
         for (Prepared holder : holders) {
-            holder.attempt().parts().stream()
-                    .filter(part -> part.share() == share)
-                    .forEach(prepared::add);
+            prepared.add(holder.stakes().in(share, key));
         }
         lowest = Counter.valueOf(state.share(share).objectAt(key));
         highest = lowest;
-        for (Part part : prepared) {
-            long delta = deltaOf(part);
+        for (Stake stake : prepared) { long delta = stake.delta();
             lowest = plus(lowest, Math.min(delta, 0));
             highest = plus(highest, Math.max(delta, 0));
         }
@@ -58,18 +56,15 @@ final class Escrow {
     }
 
     /** Tells whether a newcomer's adds leave the bounds of all the prepared attempts safe. */
-    boolean admits(Part newcomer) {
+    boolean admits(Stakes newcomer) {
         if (prepared.isEmpty()) {
             return true;
         }
-        long delta = deltaOf(newcomer);
-        for (Part part : prepared) {
-            for (Guard guard : part.guards()) {
-                if (guard instanceof Guard.Between bounds
-                        && bounds.key().equals(key)
-                        && !holdsBeside(bounds, deltaOf(part), delta)) {
-                    return false;
-                }
+        long delta = newcomer.in(share, key).delta();
+        for (Stake stake : prepared) {
+            Guard.Between bounds = stake.bounds();
+            if (bounds != null && !holdsBeside(bounds, stake.delta(), delta)) {
+                return false;
             }
         }
         return true;
@@ -85,15 +80,7 @@ final class Escrow {
         return bounds.min() <= low - Math.min(ownDelta, 0) && high - Math.max(ownDelta, 0) <= bounds.max();
     }
 
-    private long deltaOf(Part part) {
-        long delta = 0;
-        for (Write write : part.writes()) {
-            if (write instanceof Change.Add add && add.key().equals(key)) {
-                delta += add.delta();
-            }
-        }
-        return delta;
-    }
+    
 
     /** Adds, stopping at the ends of the range. */
     private static long plus(long value, long delta) {

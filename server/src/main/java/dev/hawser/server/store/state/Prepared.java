@@ -15,7 +15,8 @@ public final class Prepared {
     private final Attempt attempt;
     private final long proposal;
     private final List<Claim> claims;
-    private final boolean writes;
+    private final Stakes stakes;
+private final boolean writes;
     private long earliestTime;
     private boolean parked;
 
@@ -27,6 +28,7 @@ public final class Prepared {
 
         id = AttemptId.of(attempt);
         claims = Claim.of(attempt);
+stakes = new Stakes(attempt);
         writes = !attempt.writesNothing();
     }
 
@@ -60,7 +62,9 @@ public final class Prepared {
         return attempt;
     }
 
-    List<Claim> claims() {
+    Stakes stakes() { return stakes; }
+
+List<Claim> claims() {
         return claims;
     }
 

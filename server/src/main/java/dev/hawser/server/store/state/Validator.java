@@ -36,8 +36,9 @@ public final class Validator {
         if (obstacle == null) {
             obstacle = mark(attempt);
         }
-        for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
-            obstacle = brokenCondition(attempt.parts().get(i));
+        var stakes = new Stakes(attempt);
+for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
+            obstacle = brokenCondition(attempt.parts().get(i), stakes);
         }
         return obstacle;
     }
@@ -106,7 +107,7 @@ public final class Validator {
                 .anyMatch(guard -> guard.key().equals(claim.span()));
     }
 
-    private @Nullable Obstacle brokenCondition(Part part) {
+    private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {
         ShareObjects share = state.share(part.share());
         for (Guard guard : part.guards()) {
             if (guard instanceof Guard.Between bounds) {
@@ -119,7 +120,7 @@ public final class Validator {
             }
         }
         for (Write write : part.writes()) {
-            if (write instanceof Change.Add && !escrowOf(part, write.key()).admits(part)) {
+            if (write instanceof Change.Add && !escrowOf(part, write.key()).admits(stakes)) {
                 return Obstacle.passing(part.share(), write.key());
             }
         }

@@ -20,6 +20,9 @@ import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ApplierTest {
@@ -129,6 +132,18 @@ class ApplierTest {
         assertDenied(group.prepare(takeOne()), Denial.Reason.BLOCKED);
         assertDenied(group.prepare(group.attempt(new Change.Add(A, -1))), Denial.Reason.BLOCKED);
         assertThat(group.commit(group.attempt(new Change.Add(A, 1)))).isInstanceOf(Vote.Committed.class);
+    }
+
+    @Test
+    void theAddsAndBoundsOfALargeAttemptCountTogether() {
+        group.commit(group.attempt(new Change.Add(A, 150)));
+        List<Object> steps = new ArrayList<>(Collections.nCopies(100, new Change.Add(A, -1)));
+        steps.addAll(List.of(new Guard.Between(A, 100, 1_000), new Guard.Between(A, 0, 160), new Change.Add(B, 7)));
+        assertThat(group.prepare(group.attempt(steps.toArray()))).isInstanceOf(Vote.Yes.class);
+
+        assertDenied(group.prepare(group.attempt(new Change.Add(A, -51))), Denial.Reason.BLOCKED);
+        assertDenied(group.prepare(group.attempt(Collections.nCopies(110, new Change.Add(A, 1)).toArray())), Denial.Reason.BLOCKED);
+        assertThat(group.prepare(group.attempt(new Change.Add(A, -50)))).isInstanceOf(Vote.Yes.class);
     }
 
     @Test
