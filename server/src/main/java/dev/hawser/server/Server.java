@@ -25,6 +25,7 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -65,7 +66,8 @@ public final class Server {
 
     private final Loop loop;
     private final Control control;
-    private final Courier courier;
+    private final Bypasses mesh;
+private final Courier courier;
     private final Leaders leaders;
     private final Heartbeats heartbeats;
     private final Membership membership;
@@ -82,7 +84,7 @@ public final class Server {
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         Member self = settings.self();
-        Mesh mesh = world.mesh();
+        mesh = new Bypasses(world.mesh());
         loop = world.loop("control");
         Loop chores = world.loop("disk-chores");
         var clock = new ClusterClock(loop::nowMicros);
@@ -92,7 +94,7 @@ public final class Server {
         var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
         var liveness = new Liveness(loop::nowMicros);
         control = new Control(self.id(), loop, copy, new DirectoryClient(loop, courier, copy), liveness);
-        heartbeats = new Heartbeats(loop, courier, copy, liveness, settings.seeds(), this::fitness);
+        heartbeats = new Heartbeats(loop, new Courier(world.mesh(), loop, clock), mesh, copy, liveness, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
@@ -195,7 +197,7 @@ public final class Server {
         if (shutdown.isHalting()) {
             return;
         }
-        var mailbox = new ServerMailbox(leaders, heartbeats, control.client(), survey, this::forceRejoin);
+        var mailbox = new ServerMailbox(leaders, mesh, heartbeats, control.client(), survey, this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         if (replicas != null) {
             control.copy().onSaved(directory -> replicas.reconcile());

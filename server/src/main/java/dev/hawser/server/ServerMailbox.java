@@ -3,6 +3,7 @@ package dev.hawser.server;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.DirectoryClient;
+import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToServer;
@@ -10,7 +11,7 @@ import java.util.function.IntConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
-        Leaders leaders, Heartbeats heartbeats, DirectoryClient client, Survey survey, IntConsumer forceRejoin)
+        Leaders leaders, Bypasses bypasses, Heartbeats heartbeats, DirectoryClient client, Survey survey, IntConsumer forceRejoin)
         implements Courier.Handler<ToServer> {
 
     @Override
@@ -19,6 +20,10 @@ record ServerMailbox(
             leaders.heard(leading.group(), from, leading.term(), leading.settled());
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
+        } else if (message instanceof ToServer.Gaps gaps) {
+            bypasses.onGaps(from, gaps);
+        } else if (message instanceof ToServer.Forward forward) {
+            bypasses.onForward(from, forward);
         } else if (message instanceof ToServer.AskDirectory ask) {
             heartbeats.onAskDirectory(from, ask);
         } else if (message instanceof ToServer.DirectoryUpdate update) {

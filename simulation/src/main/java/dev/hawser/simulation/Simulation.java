@@ -4,6 +4,7 @@ import dev.hawser.simulation.acts.CutOff;
 import dev.hawser.simulation.acts.Footrace;
 import dev.hawser.simulation.acts.GroupOutage;
 import dev.hawser.simulation.acts.Maintenance;
+import dev.hawser.simulation.acts.PartialCut;
 import dev.hawser.simulation.acts.Recovery;
 import dev.hawser.simulation.acts.Stage;
 import dev.hawser.simulation.acts.Storm;
@@ -85,7 +86,8 @@ public final class Simulation {
             case 9, 10 -> playBlackout(stage);
             case 11 -> new Maintenance(stage).play();
             case 12, 13, 14 -> new Footrace(stage).play();
-            default -> {}
+            case 15, 16 -> new PartialCut(stage).play();
+default -> {}
         }
     }
 

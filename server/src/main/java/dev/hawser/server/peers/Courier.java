@@ -19,6 +19,7 @@ import java.util.function.Function;
 /**
  * Sends and receives messages for the owner of one loop. All that is sent to a mailbox in one turn of the loop travels
  * as one parcel, because packets cost far more than bytes. A parcel is the sender's cluster time, then the messages.
+ * If it comes by way of a third server ({@link Bypasses}), the sender's id, negated, stands before that.
  */
 public final class Courier {
     private static final int FULL_PARCEL_BYTES = 256 << 10;
@@ -83,9 +84,11 @@ public final class Courier {
     public <M> void open(Mailbox.Kind kind, int number, Function<ByteReader, M> decoder, Handler<M> handler) {
         mesh.open(kind, number, loop, (fromServer, parcel) -> {
             var in = new ByteReader(parcel);
-            clock.witness(in.readLong());
+            long head = in.readLong();
+            int sender = head < 0 ? (int) -head : fromServer;
+            clock.witness(head < 0 ? in.readLong() : head);
             while (in.hasMore()) {
-                handler.handle(fromServer, decoder.apply(in));
+                handler.handle(sender, decoder.apply(in));
             }
         });
     }

@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.world.Mailbox;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,27 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /**
+     * Goes with each heartbeat, for {@link Bypasses}. Both lists are empty as a rule.
+     *
+     * @param unheard the members that the sender has not heard lately
+     * @param unheardBy the members who say that of the sender
+     */
+    record Gaps(List<Integer> unheard, List<Integer> unheardBy) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(9).writeInts(unheard).writeInts(unheardBy);
+        }
+    }
+
+    /** Asks the receiver to pass a parcel on to a server that the sender cannot reach. */
+    record Forward(Mailbox to, Slice parcel) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(10).writeVarint(to.server()).writeEnum(to.kind()).writeVarint(to.number()).writeSlice(parcel);
+        }
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -114,7 +136,9 @@ public sealed interface ToServer extends Message {
             case 6 -> new AskReport(in.readLong());
             case 7 -> new Report(in.readLong(), in.readString());
             case 8 -> new ForceRejoin(in.readInt(), in.readLong());
-            default -> throw new MalformedException("unknown kind of message to a server: " + kind);
+            case 9 -> new Gaps(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
+case 10 -> new Forward(new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
+default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }
 }

@@ -65,7 +65,8 @@ public final class Wiretap {
 
     private static List<Message> readParcel(byte[] parcel, Function<ByteReader, Message> decoder) {
         var in = new ByteReader(parcel);
-        in.skip(Long.BYTES); // The sender's time.
+        // The sender's time, which in a parcel that was passed on follows its id.
+if (in.readLong() < 0) { in.skip(Long.BYTES); }
         return readAll(in, decoder);
     }
 

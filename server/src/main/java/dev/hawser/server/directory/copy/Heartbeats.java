@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import java.util.List;
@@ -26,7 +27,8 @@ public final class Heartbeats {
 
     private final Loop loop;
     private final Courier courier;
-    private final DirectoryCopy copy;
+    private final Bypasses bypasses;
+private final DirectoryCopy copy;
     private final Liveness liveness;
     private final List<Integer> seeds;
     private final Supplier<Fitness> fitness;
@@ -34,16 +36,16 @@ public final class Heartbeats {
     private long nextFetchMicros;
     private long nextComplaintMicros;
 
-    public Heartbeats(
-            Loop loop,
-            Courier courier,
+    /** The courier must take no bypass, as heartbeats are what shows that the direct way works. */
+public Heartbeats(Loop loop, Courier courier, Bypasses bypasses,
             DirectoryCopy copy,
             Liveness liveness,
             List<Integer> seeds,
             Supplier<Fitness> fitness) {
         this.loop = loop;
         this.courier = courier;
-        this.copy = copy;
+        this.bypasses = bypasses;
+this.copy = copy;
         this.liveness = liveness;
         this.seeds = seeds;
         this.fitness = fitness;
@@ -107,7 +109,11 @@ public final class Heartbeats {
         ToServer.Alive heartbeat = heartbeat();
         liveness.heard(courier.self(), heartbeat);
         servers.remove(courier.self());
-        servers.forEach(server -> send(server, heartbeat));
+        ToServer.Gaps gaps = bypasses.onBeat(servers);
+        for (int server : servers) {
+            send(server, heartbeat);
+            send(server, gaps);
+        }
     }
 
     private ToServer.Alive heartbeat() {

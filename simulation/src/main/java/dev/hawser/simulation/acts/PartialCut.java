@@ -1,0 +1,62 @@
+package dev.hawser.simulation.acts;
+
+import java.util.ArrayList;
+import dev.hawser.simulation.world.Direction;
+import dev.hawser.simulation.workload.Job;
+import java.util.List;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.workload.Plan;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Violation;
+
+import dev.hawser.TransactionOptions;
+import dev.hawser.checker.history.Fate;
+
+/**
+ * The path between a gateway and one store breaks, while a third server reaches both. Every group keeps a majority, so no
+ * transaction may fail, and no process needs to move.
+ */
+public final class PartialCut {
+    private static final int ROUNDS = 16;
+    private static final long ROUND_MICROS = Micros.ofMillis(250);
+
+    private final Stage stage;
+    private final SimulatedCluster cluster;
+
+    public PartialCut(Stage stage) {
+        this.stage = stage;
+        this.cluster = stage.cluster();
+    }
+
+    public void play() {
+        if (cluster.servers().size() >= 3) {
+            SimulatedClient client = cluster.connect(stage.shares());
+            String gateway = cluster.links().peerOf(client.name()).orElseThrow();
+            List<String> stores = cluster.stores().stream().map(SimulatedServer::host).filter(host -> !host.equals(gateway)).toList();
+            if (!stores.isEmpty()) {
+                play(client, stage.dice().pick(stores), stage.dice().pick(List.of(Direction.values())));
+            }
+        }
+    }
+
+    /** Cuts the client's gateway from the store. */
+    public void play(SimulatedClient client, String store, Direction direction) {
+        String gateway = cluster.links().peerOf(client.name()).orElseThrow();
+        stage.timeline().note(() -> "act: " + gateway + " is cut " + direction + " from " + store);
+        Runnable mend = cluster.network().sever(gateway::equals, store::equals, direction);
+        List<Job> jobs = new ArrayList<>();
+        for (int round = 0; round < ROUNDS; round++) {
+            Plan plan = Plan.appending(stage.shares().stream().map(stage.audit().lists()::fresh).toList());
+            jobs.add(stage.audit().start(client, plan, TransactionOptions.DEFAULT));
+            stage.timeline().runFor(ROUND_MICROS);
+        }
+        for (Job job : jobs) {
+            cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " ends during a partial cut");
+            Violation.require(job.fate() == Fate.COMMITTED, () -> "during a partial cut, " + job + " ended as " + job.outcome());
+        }
+        mend.run();
+        new Recovery(stage).play(List.of(client));
+    }
+}

@@ -1,0 +1,57 @@
+package dev.hawser.simulation.scenarios;
+
+import dev.hawser.simulation.world.Direction;
+import dev.hawser.simulation.workload.Job;
+import java.util.List;
+import dev.hawser.simulation.acts.PartialCut;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.RefusalReason;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PartialCutTest {
+    @ParameterizedTest
+    @EnumSource(Direction.class)
+    void theOnlyGatewayGoesRoundItsBrokenPathToALeader(Direction direction) {
+        var story = new Scenario(3, 3, 3);
+
+        new PartialCut(story.stage).play(story.connect(), story.leaderOf("share1").host(), direction);
+
+        story.audit.judge();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Direction.class)
+    void twoLeadersThatAreGatewaysTooGoRoundTheirs(Direction direction) {
+        var story = new Scenario(Shape.plain(3, 3, 3).withGatewaysOnStores());
+        SimulatedClient client = story.connect();
+        String gateway = story.cluster.links().peerOf(client.name()).orElseThrow();
+        String otherLeader = story.shares.stream().map(share -> story.leaderOf(share).host()).filter(host -> !host.equals(gateway)).findFirst().orElseThrow();
+
+        new PartialCut(story.stage).play(client, otherLeader, direction);
+
+        story.audit.judge();
+    }
+
+    @Test
+    void aGroupWithoutAMajorityIsStillRefusedAfterTwoSeconds() {
+        var story = new Scenario(3, 3, 3);
+        SimulatedClient client = story.connect();
+        story.cluster.network().partition(story.gateway().host()::equals, story.leaderOf("share1").host()::equals);
+        story.cluster.silenceGroup(story.stage.groupOf("share2"));
+        story.passMillis(2_500);
+
+        Job refused = story.startAppending(client, story.newLists(List.of("share2")));
+        Job bypassed = story.startAppending(client, story.newLists(List.of("share1")));
+        story.passMillis(100);
+
+        assertThat(refused.outcome()).isInstanceOfSatisfying(Outcome.Refused.class, refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.UNAVAILABLE));
+        assertThat(bypassed.fate()).isEqualTo(Fate.COMMITTED);
+    }
+}
