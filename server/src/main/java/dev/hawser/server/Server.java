@@ -8,7 +8,6 @@ import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.Replication;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Survey;
@@ -67,7 +66,7 @@ public final class Server {
     private final Loop loop;
     private final Control control;
     private final Bypasses mesh;
-private final Courier courier;
+    private final Courier courier;
     private final Leaders leaders;
     private final Heartbeats heartbeats;
     private final Membership membership;
@@ -94,7 +93,8 @@ private final Courier courier;
         var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
         var liveness = new Liveness(loop::nowMicros);
         control = new Control(self.id(), loop, copy, new DirectoryClient(loop, courier, copy), liveness);
-        heartbeats = new Heartbeats(loop, new Courier(world.mesh(), loop, clock), mesh, copy, liveness, settings.seeds(), this::fitness);
+        heartbeats = new Heartbeats(
+                loop, new Courier(world.mesh(), loop, clock), mesh, copy, liveness, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));

@@ -11,7 +11,12 @@ import java.util.function.IntConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
-        Leaders leaders, Bypasses bypasses, Heartbeats heartbeats, DirectoryClient client, Survey survey, IntConsumer forceRejoin)
+        Leaders leaders,
+        Bypasses bypasses,
+        Heartbeats heartbeats,
+        DirectoryClient client,
+        Survey survey,
+        IntConsumer forceRejoin)
         implements Courier.Handler<ToServer> {
 
     @Override

@@ -87,7 +87,7 @@ public final class Simulation {
             case 11 -> new Maintenance(stage).play();
             case 12, 13, 14 -> new Footrace(stage).play();
             case 15, 16 -> new PartialCut(stage).play();
-default -> {}
+            default -> {}
         }
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.kernel.commit;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
@@ -9,9 +10,8 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
-import dev.hawser.kernel.keys.KeyRange;
+import java.util.List;
 
 /** Some keys that a transaction uses, and how. The marks of prepared attempts, and turns, are made of claims. */
 public record Claim(int share, Span span, Mode mode) {
@@ -29,7 +29,8 @@ public record Claim(int share, Span span, Mode mode) {
 
     private static final Mode[] MODES = Mode.values();
     private static final int FEW = 32;
-    private static final Comparator<Claim> ORDER = Comparator.comparingInt(Claim::share).thenComparing(Claim::mode).thenComparing(claim -> claim.span.from());
+    private static final Comparator<Claim> ORDER =
+            Comparator.comparingInt(Claim::share).thenComparing(Claim::mode).thenComparing(claim -> claim.span.from());
 
     /** Returns all that the attempt uses. */
     public static List<Claim> of(Attempt attempt) {
@@ -78,7 +79,9 @@ public record Claim(int share, Span span, Mode mode) {
             if (last == null || last.share != next.share || last.mode != next.mode || !last.span.overlaps(next.span)) {
                 joined.add(next);
             } else if (next.span instanceof KeyRange range && range.to().compareTo(((KeyRange) last.span).to()) > 0) {
-                joined.set(joined.size() - 1, new Claim(last.share, new KeyRange(last.span.from(), range.to()), last.mode));
+                joined.set(
+                        joined.size() - 1,
+                        new Claim(last.share, new KeyRange(last.span.from(), range.to()), last.mode));
             }
         }
         return joined;

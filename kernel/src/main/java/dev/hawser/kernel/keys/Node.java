@@ -87,6 +87,6 @@ final class Node {
         Object[] joined = Arrays.copyOf(slots, slots.length + right.slots.length);
         System.arraycopy(right.slots, 0, joined, slots.length, right.slots.length);
         slots = joined;
-newest = Math.max(newest, right.newest);
+        newest = Math.max(newest, right.newest);
     }
 }

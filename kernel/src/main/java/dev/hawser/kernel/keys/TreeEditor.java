@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TreeEditor<V> extends OrderedMap<V> {
     private final ToLongFunction<V> timeOf;
-private Object token = new Object();
+    private Object token = new Object();
     private Node root;
     private int size;
 
@@ -47,7 +47,7 @@ private Object token = new Object();
             top.insert(0, Key.EMPTY.bytes(), root);
             top.insert(1, PackedKeys.get(right.keys, 0), right);
             top.newest = Math.max(root.newest, right.newest);
-root = top;
+            root = top;
         }
     }
 
@@ -70,14 +70,18 @@ root = top;
      * it, so this looks only at the two edges of the range and at the way to that key, however many keys lie between.
      */
     public @Nullable Key firstAfter(KeyRange range, long time) {
-        return root.newest > time ? firstAfter(root, range.from().bytes(), range.to().bytes(), time) : null;
+        return root.newest > time
+                ? firstAfter(root, range.from().bytes(), range.to().bytes(), time)
+                : null;
     }
 
     private @Nullable Key firstAfter(Node node, byte[] from, byte[] to, long time) {
         int end = node.leaf ? node.countBelow(to) : node.childFor(to) + 1;
         for (int index = node.leaf ? node.countBelow(from) : node.childFor(from); index < end; index++) {
             if (timeAt(node, index) > time) {
-                Key key = node.leaf ? Key.wrap(PackedKeys.get(node.keys, index)) : firstAfter(node.child(index), from, to, time);
+                Key key = node.leaf
+                        ? Key.wrap(PackedKeys.get(node.keys, index))
+                        : firstAfter(node.child(index), from, to, time);
                 if (key != null) {
                     return key;
                 }

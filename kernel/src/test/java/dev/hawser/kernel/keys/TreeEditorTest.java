@@ -89,7 +89,11 @@ class TreeEditorTest {
     }
 
     private static @Nullable Key firstAfter(NavigableMap<Key, Integer> model, KeyRange range, int time) {
-        return model.subMap(range.from(), range.to()).entrySet().stream().filter(entry -> entry.getValue() > time).map(Map.Entry::getKey).findFirst().orElse(null);
+        return model.subMap(range.from(), range.to()).entrySet().stream()
+                .filter(entry -> entry.getValue() > time)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
     }
 
     private KeyRange randomRange() {
@@ -109,7 +113,7 @@ class TreeEditorTest {
     }
 
     private void assertSameInARandomRange(OrderedMap<Integer> tree, NavigableMap<Key, Integer> model) {
-KeyRange range = randomRange();
+        KeyRange range = randomRange();
         NavigableMap<Key, Integer> expected = model.subMap(range.from(), true, range.to(), false);
         assertThat(List.copyOf(contents(tree, range).entrySet())).isEqualTo(List.copyOf(expected.entrySet()));
         assertThat(tree.lastIn(range)).isEqualTo(expected.isEmpty() ? null : expected.lastKey());

@@ -1,18 +1,18 @@
 package dev.hawser.server.peers;
 
 import dev.hawser.kernel.bytes.ByteWriter;
-import java.util.HashMap;
-import java.util.List;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
-import java.util.Map;
 import dev.hawser.replication.world.Mesh;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Set;
-import dev.hawser.kernel.bytes.Slice;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A mesh that goes round a broken path by way of a third server. So a gateway reaches every leader that any of its
@@ -46,7 +46,11 @@ public final class Bypasses implements Mesh {
         }
 
         boolean connects(int one, int other) {
-            return !isUnheard() && gaps != null && !misses(one) && !misses(other) && !gaps.unheardBy().contains(other);
+            return !isUnheard()
+                    && gaps != null
+                    && !misses(one)
+                    && !misses(other)
+                    && !gaps.unheardBy().contains(other);
         }
     }
 
@@ -86,7 +90,9 @@ public final class Bypasses implements Mesh {
     public void onForward(int from, ToServer.Forward forward) {
         Slice parcel = forward.parcel();
         var out = new ByteWriter(Long.BYTES + parcel.length()).writeLong(-from);
-        direct.send(forward.to(), out.writeRaw(parcel.array(), parcel.offset(), parcel.length()).toArray());
+        direct.send(
+                forward.to(),
+                out.writeRaw(parcel.array(), parcel.offset(), parcel.length()).toArray());
     }
 
     @Override
@@ -119,6 +125,9 @@ public final class Bypasses implements Mesh {
     }
 
     private List<Integer> peersThat(Predicate<Peer> test) {
-        return peers.entrySet().stream().filter(entry -> test.test(entry.getValue())).map(Map.Entry::getKey).toList();
+        return peers.entrySet().stream()
+                .filter(entry -> test.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

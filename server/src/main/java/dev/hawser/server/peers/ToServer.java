@@ -115,7 +115,11 @@ public sealed interface ToServer extends Message {
     record Forward(Mailbox to, Slice parcel) implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(10).writeVarint(to.server()).writeEnum(to.kind()).writeVarint(to.number()).writeSlice(parcel);
+            out.writeByte(10)
+                    .writeVarint(to.server())
+                    .writeEnum(to.kind())
+                    .writeVarint(to.number())
+                    .writeSlice(parcel);
         }
     }
 
@@ -137,8 +141,10 @@ public sealed interface ToServer extends Message {
             case 7 -> new Report(in.readLong(), in.readString());
             case 8 -> new ForceRejoin(in.readInt(), in.readLong());
             case 9 -> new Gaps(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
-case 10 -> new Forward(new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
-default -> throw new MalformedException("unknown kind of message to a server: " + kind);
+            case 10 ->
+                new Forward(
+                        new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
+            default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }
 }

@@ -84,7 +84,7 @@ public final class ShareObjects {
         }
         if (span instanceof KeyRange range) {
             Key written = objects.firstAfter(range, time);
-return written != null ? written : deleteTimes.firstAfter(range, time);
+            return written != null ? written : deleteTimes.firstAfter(range, time);
         }
         return lastWriteOf(span.from()) > time ? span.from() : null;
     }

@@ -1,18 +1,17 @@
 package dev.hawser.simulation.acts;
 
-import java.util.ArrayList;
-import dev.hawser.simulation.world.Direction;
-import dev.hawser.simulation.workload.Job;
-import java.util.List;
+import dev.hawser.TransactionOptions;
+import dev.hawser.checker.history.Fate;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.simulation.workload.Plan;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.workload.Job;
+import dev.hawser.simulation.workload.Plan;
+import dev.hawser.simulation.world.Direction;
 import dev.hawser.simulation.world.Violation;
-
-import dev.hawser.TransactionOptions;
-import dev.hawser.checker.history.Fate;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The path between a gateway and one store breaks, while a third server reaches both. Every group keeps a majority, so no
@@ -34,7 +33,10 @@ public final class PartialCut {
         if (cluster.servers().size() >= 3) {
             SimulatedClient client = cluster.connect(stage.shares());
             String gateway = cluster.links().peerOf(client.name()).orElseThrow();
-            List<String> stores = cluster.stores().stream().map(SimulatedServer::host).filter(host -> !host.equals(gateway)).toList();
+            List<String> stores = cluster.stores().stream()
+                    .map(SimulatedServer::host)
+                    .filter(host -> !host.equals(gateway))
+                    .toList();
             if (!stores.isEmpty()) {
                 play(client, stage.dice().pick(stores), stage.dice().pick(List.of(Direction.values())));
             }
@@ -48,13 +50,15 @@ public final class PartialCut {
         Runnable mend = cluster.network().sever(gateway::equals, store::equals, direction);
         List<Job> jobs = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
-            Plan plan = Plan.appending(stage.shares().stream().map(stage.audit().lists()::fresh).toList());
+            Plan plan = Plan.appending(
+                    stage.shares().stream().map(stage.audit().lists()::fresh).toList());
             jobs.add(stage.audit().start(client, plan, TransactionOptions.DEFAULT));
             stage.timeline().runFor(ROUND_MICROS);
         }
         for (Job job : jobs) {
             cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " ends during a partial cut");
-            Violation.require(job.fate() == Fate.COMMITTED, () -> "during a partial cut, " + job + " ended as " + job.outcome());
+            Violation.require(
+                    job.fate() == Fate.COMMITTED, () -> "during a partial cut, " + job + " ended as " + job.outcome());
         }
         mend.run();
         new Recovery(stage).play(List.of(client));

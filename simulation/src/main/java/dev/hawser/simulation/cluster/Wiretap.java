@@ -66,7 +66,9 @@ public final class Wiretap {
     private static List<Message> readParcel(byte[] parcel, Function<ByteReader, Message> decoder) {
         var in = new ByteReader(parcel);
         // The sender's time, which in a parcel that was passed on follows its id.
-if (in.readLong() < 0) { in.skip(Long.BYTES); }
+        if (in.readLong() < 0) {
+            in.skip(Long.BYTES);
+        }
         return readAll(in, decoder);
     }
 

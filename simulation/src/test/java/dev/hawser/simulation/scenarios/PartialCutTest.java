@@ -1,17 +1,17 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.simulation.world.Direction;
-import dev.hawser.simulation.workload.Job;
-import java.util.List;
-import dev.hawser.simulation.acts.PartialCut;
-import dev.hawser.simulation.cluster.Shape;
-import dev.hawser.simulation.cluster.SimulatedClient;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
-import dev.hawser.checker.history.Fate;
 import dev.hawser.RefusalReason;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.simulation.acts.PartialCut;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.workload.Job;
+import dev.hawser.simulation.world.Direction;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -21,7 +21,8 @@ class PartialCutTest {
     void theOnlyGatewayGoesRoundItsBrokenPathToALeader(Direction direction) {
         var story = new Scenario(3, 3, 3);
 
-        new PartialCut(story.stage).play(story.connect(), story.leaderOf("share1").host(), direction);
+        new PartialCut(story.stage)
+                .play(story.connect(), story.leaderOf("share1").host(), direction);
 
         story.audit.judge();
     }
@@ -32,7 +33,11 @@ class PartialCutTest {
         var story = new Scenario(Shape.plain(3, 3, 3).withGatewaysOnStores());
         SimulatedClient client = story.connect();
         String gateway = story.cluster.links().peerOf(client.name()).orElseThrow();
-        String otherLeader = story.shares.stream().map(share -> story.leaderOf(share).host()).filter(host -> !host.equals(gateway)).findFirst().orElseThrow();
+        String otherLeader = story.shares.stream()
+                .map(share -> story.leaderOf(share).host())
+                .filter(host -> !host.equals(gateway))
+                .findFirst()
+                .orElseThrow();
 
         new PartialCut(story.stage).play(client, otherLeader, direction);
 
@@ -43,7 +48,10 @@ class PartialCutTest {
     void aGroupWithoutAMajorityIsStillRefusedAfterTwoSeconds() {
         var story = new Scenario(3, 3, 3);
         SimulatedClient client = story.connect();
-        story.cluster.network().partition(story.gateway().host()::equals, story.leaderOf("share1").host()::equals);
+        story.cluster
+                .network()
+                .partition(
+                        story.gateway().host()::equals, story.leaderOf("share1").host()::equals);
         story.cluster.silenceGroup(story.stage.groupOf("share2"));
         story.passMillis(2_500);
 
@@ -51,7 +59,10 @@ class PartialCutTest {
         Job bypassed = story.startAppending(client, story.newLists(List.of("share1")));
         story.passMillis(100);
 
-        assertThat(refused.outcome()).isInstanceOfSatisfying(Outcome.Refused.class, refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.UNAVAILABLE));
+        assertThat(refused.outcome())
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.UNAVAILABLE));
         assertThat(bypassed.fate()).isEqualTo(Fate.COMMITTED);
     }
 }

@@ -28,7 +28,7 @@ public final class Heartbeats {
     private final Loop loop;
     private final Courier courier;
     private final Bypasses bypasses;
-private final DirectoryCopy copy;
+    private final DirectoryCopy copy;
     private final Liveness liveness;
     private final List<Integer> seeds;
     private final Supplier<Fitness> fitness;
@@ -37,7 +37,10 @@ private final DirectoryCopy copy;
     private long nextComplaintMicros;
 
     /** The courier must take no bypass, as heartbeats are what shows that the direct way works. */
-public Heartbeats(Loop loop, Courier courier, Bypasses bypasses,
+    public Heartbeats(
+            Loop loop,
+            Courier courier,
+            Bypasses bypasses,
             DirectoryCopy copy,
             Liveness liveness,
             List<Integer> seeds,
@@ -45,7 +48,7 @@ public Heartbeats(Loop loop, Courier courier, Bypasses bypasses,
         this.loop = loop;
         this.courier = courier;
         this.bypasses = bypasses;
-this.copy = copy;
+        this.copy = copy;
         this.liveness = liveness;
         this.seeds = seeds;
         this.fitness = fitness;

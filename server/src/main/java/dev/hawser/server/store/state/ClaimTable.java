@@ -29,9 +29,11 @@ public final class ClaimTable<H> {
     }
 
     /** What is kept in the order of holders. */
-interface Holding<H> { H holder(); }
+    interface Holding<H> {
+        H holder();
+    }
 
-/** A claim and its holder. */
+    /** A claim and its holder. */
     public record Held<H>(Claim claim, H holder) implements Holding<H> {
         /** Returns a key that this claim shares with an overlapping one. */
         public Key keySharedWith(Claim other) {
@@ -45,7 +47,9 @@ interface Holding<H> { H holder(); }
         boolean hasRanges = false;
         for (Claim claim : claims) {
             if (claim.span() instanceof Key key) {
-                addOnce(ofShare(claim).keys.computeIfAbsent(key, unused -> new ArrayList<>(2)), new Held<>(claim, holder));
+                addOnce(
+                        ofShare(claim).keys.computeIfAbsent(key, unused -> new ArrayList<>(2)),
+                        new Held<>(claim, holder));
             } else {
                 hasRanges = true;
             }

@@ -2,12 +2,9 @@ package dev.hawser.server.store.state;
 
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Guard;
-import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.store.state.Stakes.Stake;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -40,7 +37,8 @@ final class Escrow {
         }
         lowest = Counter.valueOf(state.share(share).objectAt(key));
         highest = lowest;
-        for (Stake stake : prepared) { long delta = stake.delta();
+        for (Stake stake : prepared) {
+            long delta = stake.delta();
             lowest = plus(lowest, Math.min(delta, 0));
             highest = plus(highest, Math.max(delta, 0));
         }
@@ -79,8 +77,6 @@ final class Escrow {
         }
         return bounds.min() <= low - Math.min(ownDelta, 0) && high - Math.max(ownDelta, 0) <= bounds.max();
     }
-
-    
 
     /** Adds, stopping at the ends of the range. */
     private static long plus(long value, long delta) {

@@ -1,15 +1,14 @@
 package dev.hawser.server.store.state;
 
-import java.util.ArrayList;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import dev.hawser.kernel.keys.Span;
-
 import dev.hawser.server.store.state.ClaimTable.Held;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ranges that one holder claims in one share and mode. They are in order and apart, so that a holder of thousands
@@ -20,7 +19,9 @@ record HeldRanges<H>(H holder, List<Held<H>> ranges) implements ClaimTable.Holdi
         List<HeldRanges<H>> all = new ArrayList<>(1);
         HeldRanges<H> last = null;
         for (Claim claim : Claim.joinedRanges(claims)) {
-            if (last == null || last.first().share() != claim.share() || last.first().mode() != claim.mode()) {
+            if (last == null
+                    || last.first().share() != claim.share()
+                    || last.first().mode() != claim.mode()) {
                 last = new HeldRanges<>(holder, new ArrayList<>(1));
                 all.add(last);
             }
@@ -34,7 +35,8 @@ record HeldRanges<H>(H holder, List<Held<H>> ranges) implements ClaimTable.Holdi
     }
 
     /** Returns the first range that overlaps the span and passes the test, or null. */
-    @Nullable Held<H> find(Span span, Predicate<Held<H>> test) {
+    @Nullable
+    Held<H> find(Span span, Predicate<Held<H>> test) {
         for (int i = countEndedBy(span.from()); i < ranges.size() && rangeAt(i).overlaps(span); i++) {
             if (test.test(ranges.get(i))) {
                 return ranges.get(i);

@@ -16,7 +16,7 @@ public final class Prepared {
     private final long proposal;
     private final List<Claim> claims;
     private final Stakes stakes;
-private final boolean writes;
+    private final boolean writes;
     private long earliestTime;
     private boolean parked;
 
@@ -28,7 +28,7 @@ private final boolean writes;
 
         id = AttemptId.of(attempt);
         claims = Claim.of(attempt);
-stakes = new Stakes(attempt);
+        stakes = new Stakes(attempt);
         writes = !attempt.writesNothing();
     }
 
@@ -62,9 +62,11 @@ stakes = new Stakes(attempt);
         return attempt;
     }
 
-    Stakes stakes() { return stakes; }
+    Stakes stakes() {
+        return stakes;
+    }
 
-List<Claim> claims() {
+    List<Claim> claims() {
         return claims;
     }
 

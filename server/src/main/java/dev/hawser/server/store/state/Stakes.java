@@ -1,15 +1,15 @@
 package dev.hawser.server.store.state;
 
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.objects.Change;
-import java.util.Comparator;
-import dev.hawser.kernel.objects.Guard;
-import dev.hawser.kernel.keys.Key;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.commit.Part;
-import java.util.TreeMap;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one attempt does to each counter, for {@link Escrow}. A large attempt is indexed when it is first asked, as
@@ -35,8 +35,14 @@ final class Stakes {
             if (!(guard instanceof Guard.Between more)) {
                 return this;
             }
-            return new Stake(delta, bounds == null ? more
-                    : new Guard.Between(more.key(), Math.max(bounds.min(), more.min()), Math.min(bounds.max(), more.max())));
+            return new Stake(
+                    delta,
+                    bounds == null
+                            ? more
+                            : new Guard.Between(
+                                    more.key(),
+                                    Math.max(bounds.min(), more.min()),
+                                    Math.min(bounds.max(), more.max())));
         }
     }
 
@@ -68,15 +74,20 @@ final class Stakes {
 
     /** It is a tree, because a writer could choose keys that all hash alike. */
     private Map<Place, Stake> buildIndex() {
-        Map<Place, Stake> stakes = new TreeMap<>(Comparator.comparingInt(Place::share).thenComparing(Place::key));
+        Map<Place, Stake> stakes =
+                new TreeMap<>(Comparator.comparingInt(Place::share).thenComparing(Place::key));
         for (Part part : attempt.parts()) {
             for (Write write : part.writes()) {
                 if (write instanceof Change.Add) {
-                    stakes.compute(new Place(part.share(), write.key()), (place, stake) -> orNone(stake).with(write));
+                    stakes.compute(
+                            new Place(part.share(), write.key()),
+                            (place, stake) -> orNone(stake).with(write));
                 }
             }
             for (Guard guard : part.guards()) {
-                stakes.compute(new Place(part.share(), guard.key()), (place, stake) -> orNone(stake).with(guard));
+                stakes.compute(
+                        new Place(part.share(), guard.key()),
+                        (place, stake) -> orNone(stake).with(guard));
             }
         }
         return stakes;

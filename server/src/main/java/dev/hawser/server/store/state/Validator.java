@@ -37,7 +37,7 @@ public final class Validator {
             obstacle = mark(attempt);
         }
         var stakes = new Stakes(attempt);
-for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
+        for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
             obstacle = brokenCondition(attempt.parts().get(i), stakes);
         }
         return obstacle;

@@ -19,10 +19,10 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ApplierTest {
@@ -142,7 +142,10 @@ class ApplierTest {
         assertThat(group.prepare(group.attempt(steps.toArray()))).isInstanceOf(Vote.Yes.class);
 
         assertDenied(group.prepare(group.attempt(new Change.Add(A, -51))), Denial.Reason.BLOCKED);
-        assertDenied(group.prepare(group.attempt(Collections.nCopies(110, new Change.Add(A, 1)).toArray())), Denial.Reason.BLOCKED);
+        assertDenied(
+                group.prepare(group.attempt(
+                        Collections.nCopies(110, new Change.Add(A, 1)).toArray())),
+                Denial.Reason.BLOCKED);
         assertThat(group.prepare(group.attempt(new Change.Add(A, -50)))).isInstanceOf(Vote.Yes.class);
     }
 

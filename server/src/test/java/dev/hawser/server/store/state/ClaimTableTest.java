@@ -1,23 +1,23 @@
 package dev.hawser.server.store.state;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.kernel.commit.Claim;
-import java.util.Comparator;
+import dev.hawser.kernel.commit.Claim.Mode;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import dev.hawser.kernel.keys.Span;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.hawser.kernel.commit.Claim.Mode;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class ClaimTableTest {
     private final Random random = new Random(1);
@@ -32,21 +32,25 @@ class ClaimTableTest {
             if (held != null) {
                 table.remove(held, holder);
             } else {
-                List<Claim> claims = IntStream.range(0, 1 + random.nextInt(60)).mapToObj(i -> randomClaim()).toList();
+                List<Claim> claims = IntStream.range(0, 1 + random.nextInt(60))
+                        .mapToObj(i -> randomClaim())
+                        .toList();
                 model.put(holder, claims);
                 table.add(random.nextBoolean() ? claims : Claim.withoutOverlaps(claims), holder);
             }
 
             Claim claim = randomClaim();
             var expected = new TreeSet<>(model.keySet());
-            expected.removeIf(other -> Objects.requireNonNull(model.get(other)).stream().noneMatch(theirs -> clash(claim, theirs)));
+            expected.removeIf(other ->
+                    Objects.requireNonNull(model.get(other)).stream().noneMatch(theirs -> clash(claim, theirs)));
             Set<Integer> found = new TreeSet<>();
             table.forEachOverlapping(claim, other -> {
                 if (other.claim().mode().conflictsWith(claim.mode())) {
                     found.add(other.holder());
                 }
             });
-            var before = table.findLastBefore(holder, claim, other -> other.mode().conflictsWith(claim.mode()));
+            var before =
+                    table.findLastBefore(holder, claim, other -> other.mode().conflictsWith(claim.mode()));
             assertThat(found).isEqualTo(expected);
             assertThat(before == null ? null : before.holder()).isEqualTo(expected.lower(holder));
         }
@@ -68,7 +72,9 @@ class ClaimTableTest {
     }
 
     private static boolean clash(Claim one, Claim other) {
-        return one.share() == other.share() && one.span().overlaps(other.span()) && one.mode().conflictsWith(other.mode());
+        return one.share() == other.share()
+                && one.span().overlaps(other.span())
+                && one.mode().conflictsWith(other.mode());
     }
 
     private Claim randomClaim() {
