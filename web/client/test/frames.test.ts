@@ -170,6 +170,35 @@ test('a share without a leader refuses commits at once', async () => {
   });
 });
 
+test('after a pause of its own, a process waits for a session rather than refuse on old news', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const run = (id = hawser.newTransactionId()) => hawser.tryTransact((tx) => yard.put(tx, 'a', 'x'), { id });
+  await vi.advanceTimersByTimeAsync(2000);
+  expect(await run()).toMatchObject({ status: 'refused', reason: 'unavailable' });
+
+  vi.setSystemTime(Date.now() + 60_000);
+  const id = hawser.newTransactionId();
+  const outcome = run(id);
+  await gateway.welcome();
+  await gateway.commit(id, 150);
+  await gateway.endFrame(150);
+
+  expect(await outcome).toMatchObject({ status: 'committed' });
+});
+
+test('a process that wakes and finds no gateway refuses within two seconds', async () => {
+  const { hawser, yard } = await ScriptedGateway.start();
+  await vi.advanceTimersByTimeAsync(2000);
+  vi.setSystemTime(Date.now() + 60_000);
+  const onOutcome = vi.fn();
+  hawser.tryTransact((tx) => yard.put(tx, 'a', 'x')).then(onOutcome);
+
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(onOutcome).not.toHaveBeenCalled();
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(onOutcome).toHaveBeenCalledWith(expect.objectContaining({ status: 'refused', reason: 'unavailable' }));
+});
+
 test('copies are never mixed with those of another cluster', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   gateway.breakLink();

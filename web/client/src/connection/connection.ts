@@ -6,6 +6,7 @@ import { Probes } from './probes.js';
 import { Session } from './session.js';
 import type { SocketOpener } from './socket.js';
 import type { Tokens } from './tokens.js';
+import { Waking } from './waking.js';
 
 /**
  * - `connected`: a gateway is answering.
@@ -41,6 +42,7 @@ export class Connection {
   state: ConnectionState = 'disconnected';
   readonly probes = new Probes();
 
+  readonly #waking = new Waking(DISCONNECTED_TICKS - 1);
   #trouble: Problem;
   #session: Session | undefined;
   #ticker: ReturnType<typeof setInterval> | undefined;
@@ -69,13 +71,19 @@ export class Connection {
     return this.#session?.isWelcomed ?? false;
   }
 
-  /** Whether a gateway has answered lately enough for commits to be taken on. */
+  /** Whether a gateway has answered lately. */
   get isAnswering(): boolean {
     return this.state === 'connected' || this.state === 'degraded';
   }
 
+  /** Whether commits are taken on. Just after a pause, they wait for a session rather than be refused on old news. */
+  get takesCommits(): boolean {
+    return this.isAnswering || (this.state === 'disconnected' && !this.isUp && this.#waking.isRecent);
+  }
+
+  /** Whether the gateway has said that it cannot reach the share's group. After a pause, it is asked again. */
   isUnavailable(share: number): boolean {
-    return this.#unavailable.has(share);
+    return this.#unavailable.has(share) && !this.#waking.isRecent;
   }
 
   /** Says why there is no session. */
@@ -135,6 +143,8 @@ export class Connection {
   #tick(): void {
     this.#silentTicks++;
     this.tokens.refreshIfDue();
+    // The back-off was earned by an outage that may be long over.
+    if (this.#waking.tickAndWasPaused()) this.#failedSessions = 0;
     const session = this.#session;
     // A WebSocket shows nothing of a packet until all has come, so on a slow link patience has to grow.
     const patienceTicks = Math.min(DEAD_LINK_TICKS + this.#failedPasses, MAX_DEAD_LINK_TICKS);

@@ -16,11 +16,11 @@ export async function adopt(calls: Calls, id: TransactionId, waiter: Waiter): Pr
     reply = answer;
     waiter.check();
   });
-  await waiter.until(() => reply || !connection.isAnswering);
+  await waiter.until(() => reply || !connection.takesCommits);
   requests.cancel(request);
   if (reply instanceof RefusedError) return refused(reply.reason, reply.message);
   if (reply instanceof Error) throw reply;
   if (reply) return undefined;
-  if (!connection.isAnswering) return connection.refusal();
+  if (!connection.takesCommits) return connection.refusal();
   return refused('unavailable', 'Its id is from another connection, and not every group has answered for it.');
 }

@@ -8,6 +8,7 @@ import type { Denial, Incoming } from '../wire/to-process.js';
 import { adopt, ADOPTED_BASE } from './adoption.js';
 import type { Calls } from './calls.js';
 import { type Answer, Delivery } from './delivery.js';
+import type { Place } from './door.js';
 import { Draft, type Transaction } from './draft.js';
 import type { Ticket } from './lines.js';
 import { Turn } from './turn.js';
@@ -15,6 +16,7 @@ import { Waiter } from './waiter.js';
 
 /** An attempt that is sent later than this before the deadline would too often end as unknown. */
 const LAST_SEND_MARGIN_MS = 250;
+const BYTES_PER_MS = 10_000;
 
 /** How a step ended: with the call's outcome, or with nothing, if the body is to run again. */
 type Step<T> = Promise<Outcome<T> | undefined>;
@@ -29,6 +31,7 @@ export class Call<T> {
   readonly #lastSendAtMs: number;
   #delivery: Delivery | undefined;
   #ticket: Ticket | undefined;
+  #place: Place | undefined;
   #runs = 0;
   #attempts = 0;
   #longestRunMs = 0;
@@ -56,12 +59,18 @@ export class Call<T> {
         if (refusal) return refusal;
         this.#attempts = ADOPTED_BASE;
       }
+      const place = (this.#place = this.calls.door.enter(() => this.waiter.check()));
+      if (place.standing === 'queued') {
+        const refusal = await this.#awaitRoom(place);
+        if (refusal) return refusal;
+      }
       for (;;) {
         const outcome = await this.#runOnce();
         if (outcome) return outcome;
       }
     } finally {
       this.#standAside();
+      this.#place?.become('aside');
       this.waiter.expire();
     }
   }
@@ -78,9 +87,21 @@ export class Call<T> {
     this.waiter.check();
   }
 
+  onView(): void {
+    if (this.#place?.standing !== 'queued') this.waiter.check();
+  }
+
   onTick(): void {
     this.#delivery?.onTick();
     this.waiter.check();
+  }
+
+  async #awaitRoom(place: Place): Promise<Outcome<T> | undefined> {
+    const { connection } = this.calls;
+    this.#setback = refused('overloaded', 'It waited too long to be sent. Slow down, and try again.');
+    await this.waiter.until(() => place.standing !== 'queued' || !connection.takesCommits);
+    if (!connection.takesCommits) return connection.refusal();
+    return place.standing === 'inFlight' ? undefined : this.#setback;
   }
 
   /** Nothing is awaited between taking the snapshot and sending, so an attempt is as fresh as it can be. */
@@ -98,7 +119,7 @@ export class Call<T> {
     const refusal = this.#refusal(draft, parts);
     if (refusal) return refusal;
     if (performance.now() >= this.#lastSendAtMs) return this.#setback;
-    if (!connection.isUp) return this.#wait(() => connection.isUp || this.#refusal(draft, parts));
+    if (!connection.isUp) return this.#wait('inFlight', () => connection.isUp || this.#refusal(draft, parts));
     return this.#submit(draft, parts, result.value);
   }
 
@@ -113,14 +134,19 @@ export class Call<T> {
     this.#delivery = delivery;
     this.#turn.onSubmit();
     delivery.send();
+    // A large attempt is slow without any queue.
+    const sentMs = performance.now() + delivery.message.length / BYTES_PER_MS;
     await this.waiter.until(() => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)));
     this.#delivery = undefined;
     calls.release(delivery.message.length);
 
     const { answer } = delivery;
     switch (answer?.kind) {
-      case 'committed':
-        return this.#committed(value, answer.time, await this.#awaitVisible(answer.time, draft, parts));
+      case 'committed': {
+        const isVisible = await this.#awaitVisible(answer.time, draft, parts);
+        if (!delivery.writesNothing) calls.door.onBack(Math.min(sentMs, performance.now()));
+        return this.#committed(value, answer.time, isVisible);
+      }
       case 'denied':
         this.#turn.rank ||= answer.rank;
         return this.#onDenied(draft, attempt, answer.denial);
@@ -158,25 +184,33 @@ export class Call<T> {
   }
 
   /** The first loss may mean a wait behind this process's other losers. Any other means asking the leaders. */
-  #awaitTurn(draft: Draft, lost: Attempt, denial: Denial): Step<T> {
+  async #awaitTurn(draft: Draft, lost: Attempt, denial: Denial): Step<T> {
     const isRefused = () => this.#refusal(draft, lost.parts);
     if (!this.#ticket && denial.share !== 0) {
       const ticket = (this.#ticket = this.calls.lines.join(denial.share, denial.key, () => this.waiter.check()));
+      if (!ticket)
+        return refused(
+          'overloaded',
+          `Transactions on ${describeKey(denial.key)} are started faster than they can take turns.`,
+        );
       if (!ticket.isFirst) {
         // Its rank would put it ahead of other processes, which wait at the leader while this one has its turn.
         this.#turn.end();
-        return this.#wait(() => ticket.isFirst || isRefused());
+        return this.#wait('aside', () => ticket.isFirst || isRefused());
       }
     }
     this.#turn.ask(lost, denial, this.#longestRunMs);
-    return this.#wait(() => (this.#turn.state === 'held' && !this.calls.views.isHeldBack) || isRefused());
+    return this.#wait(
+      'awaitingTurns',
+      () => (this.#turn.state === 'held' && !this.calls.views.isHeldBack) || isRefused(),
+    );
   }
 
   #awaitChange(draft: Draft): Step<T> {
     const { inDoubt } = draft;
     this.#standAside();
     this.#setback = this.#aborted(inDoubt ? 'inDoubt' : 'nothingChanged', inDoubt?.base.name, inDoubt?.doubtful);
-    return this.#wait(() => draft.isOutdatedBy(this.calls.views.latest));
+    return this.#wait('aside', () => draft.isOutdatedBy(this.calls.views.latest));
   }
 
   /** The doubt may not have reached this process yet, so it waits at least for one more frame. */
@@ -186,7 +220,7 @@ export class Call<T> {
     this.#standAside();
     this.#setback = this.#aborted('inDoubt', share, key);
     const isSettled = () => views.latest.copies.get(share ?? '')?.firstInDoubt(key) === undefined;
-    return this.#wait(() => views.latest !== atDenial && isSettled());
+    return this.#wait('aside', () => views.latest !== atDenial && isSettled());
   }
 
   async #awaitVisible(time: number, draft: Draft, parts: readonly Part[]): Promise<boolean> {
@@ -197,8 +231,10 @@ export class Call<T> {
     return isVisible();
   }
 
-  async #wait(condition: () => unknown): Step<T> {
+  async #wait(standing: Parameters<Place['become']>[0], condition: () => unknown): Step<T> {
+    this.#place?.become(standing);
     const isMet = await this.waiter.until(condition);
+    this.#place?.become('inFlight');
     return isMet || this.calls.connection.state === 'closed' ? undefined : this.#setback;
   }
 
@@ -212,7 +248,7 @@ export class Call<T> {
   /** Says why the parts cannot be sent as things stand, if they cannot. */
   #refusal(draft: Draft, parts: readonly Part[]): Refused | undefined {
     const { connection } = this.calls;
-    if (!connection.isAnswering) return connection.refusal();
+    if (!connection.takesCommits) return connection.refusal();
     const part = parts.find(({ share }) => connection.isUnavailable(share));
     return part && refused('unavailable', `Share '${draft.nameOf(part.share)}' has no leader within reach.`);
   }

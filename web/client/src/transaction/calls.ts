@@ -7,11 +7,11 @@ import type { Incoming } from '../wire/to-process.js';
 import { Call } from './call.js';
 import type { Answer } from './delivery.js';
 import type { Transaction } from './draft.js';
+import { Door } from './door.js';
 import type { Ids } from './ids.js';
 import { Lines } from './lines.js';
 
-/** A gateway takes 8,192 attempts of one session. */
-const MAX_CALLS = 8000;
+const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
 const MAX_LABEL_LENGTH = 60;
 
@@ -26,7 +26,8 @@ export interface TransactionOptions {
 
 /** The transactions in progress. */
 export class Calls {
-  readonly lines = new Lines();
+  readonly door = new Door(() => this.#byId.size);
+  readonly lines = new Lines(() => this.#byId.size);
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();
@@ -45,6 +46,9 @@ export class Calls {
   ): Promise<Outcome<T>> {
     if (this.#byId.size >= MAX_CALLS)
       return refused('overloaded', `${MAX_CALLS} transactions are in progress already.`);
+    if (this.door.isFull) {
+      return refused('overloaded', 'Transactions are started faster than the cluster commits them. Slow down.');
+    }
     if (options.id !== undefined && !this.ids.spend(options.id)) {
       return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
     }
@@ -88,7 +92,7 @@ export class Calls {
   }
 
   onView(): void {
-    for (const call of this.#byId.values()) call.waiter.check();
+    for (const call of this.#byId.values()) call.onView();
   }
 
   onTick(): void {

@@ -1,3 +1,8 @@
+import { Backlog } from './backlog.js';
+
+/** A shorter line is never full. */
+const LEAST_LIMIT = 4;
+
 /** A place in a line. */
 export interface Ticket {
   readonly isFirst: boolean;
@@ -9,12 +14,20 @@ export interface Ticket {
  * leader. A transaction stands in at most one line, so lines cannot deadlock.
  */
 export class Lines {
-  readonly #byKey = new Map<string, Set<() => void>>();
+  readonly #byKey = new Map<string, { line: Set<() => void>; backlog: Backlog }>();
 
-  join(share: number, key: string, onFirst: () => void): Ticket {
+  constructor(private readonly callsInProgress: () => number) {}
+
+  /** Returns nothing if the line grows faster than it moves. */
+  join(share: number, key: string, onFirst: () => void): Ticket | undefined {
     const name = `${share}:${key}`;
-    const line = this.#byKey.get(name) ?? new Set();
-    this.#byKey.set(name, line);
+    const { line, backlog } = this.#byKey.get(name) ?? {
+      line: new Set<() => void>(),
+      backlog: new Backlog(LEAST_LIMIT, this.callsInProgress),
+    };
+    if (backlog.isFull) return undefined;
+    this.#byKey.set(name, { line, backlog });
+    const leaveBacklog = backlog.join();
     const promote = () => {
       ticket.isFirst = true;
       onFirst();
@@ -23,6 +36,7 @@ export class Lines {
       isFirst: line.size === 0,
       leave: () => {
         line.delete(promote);
+        leaveBacklog();
         if (line.size === 0) this.#byKey.delete(name);
         else if (ticket.isFirst) line.values().next().value!();
       },

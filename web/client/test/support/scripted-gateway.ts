@@ -87,6 +87,13 @@ export class ScriptedGateway {
     return this.#say(writeId(new Writer().byte(8), id).varint(1).varint(time));
   }
 
+  /** Commits them all, and ends the frame that holds them, in one packet. */
+  commitAll(ids: readonly TransactionId[], time: number): Promise<void> {
+    const out = new Writer();
+    for (const id of ids) writeId(out.byte(8), id).varint(1).varint(time);
+    return this.#say(out.byte(7).varint(time).varint(0));
+  }
+
   refuse(id: TransactionId): Promise<void> {
     return this.#say(writeId(new Writer().byte(10), id).varint(1).byte(8).string('No leader.'));
   }
