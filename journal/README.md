@@ -8,6 +8,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Committing** | |
 | [commit-protocol](commit-protocol.md) | How do several groups commit as one, with no coordinator to lose? |
 | [adopting-ids](adopting-ids.md) | What if two processes run different work under one id? |
+| [range-reads](range-reads.md) | How is a range validated without looking at what is in it? |
 | [conflicts-within-a-process](conflicts-within-a-process.md) | What if a transaction's rivals are in its own process? |
 | [overload](overload.md) | Where should work wait when there is too much of it, and who is refused? |
 | **Views** | |

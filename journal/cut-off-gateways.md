@@ -18,5 +18,25 @@ Afterwards the same audit, with 15 cuts on a busy machine, failed none of the 79
 **What we did not do.** The process could treat every such refusal as a reason to try another gateway at once. But when a group really has no majority, all
 processes that use it would then move together, which is the herd that `Hops` is there to prevent, and the clear error would come later.
 
-**What remains.** A gateway that reaches some leaders and not others, for more than 2 s, cannot tell that from a group without a majority. Its processes are
-refused those shares until they move, which they first do after 2 to 4 s more.
+## Some leaders but not others
+
+That left a gateway whose path to one leader is broken. It cannot tell that from a group without a majority, so it refused those shares from the second second on, until
+its processes moved, 2 to 4 s later. Three ways out were weighed, and the last was built.
+
+| Option | Why not |
+|---|---|
+| Gateways tell each other which groups they reach, and send processes to a better one | A process may know, or be able to reach, only this gateway, as browsers often do. And two leaders with a broken path between them would still swap votes only by repeats and detours |
+| The process asks other gateways when a share is reported unavailable | Every process would ask at once when a group is really down, and each client language would need the logic |
+| **Servers go round the broken path** | Built: `Bypasses` |
+
+Each heartbeat, five a second, says which members its sender has not heard for four beats, and which say that of it. A server that misses another, or is missed by it, hands that one's
+parcels to a third that is in touch with both. The receiver sees the original sender. Nothing else changed: messages between servers could already be lost, doubled and overtaken, and
+a group that nobody reaches is refused after 2 s as before.
+
+- **Two lists, not one.** With a single list of broken paths, two servers would each keep the other on it for ever, because the other does.
+- **Raft goes direct.** A leader needs only a majority, and a replica's return has timings that we did not want to disturb.
+- **The third server's control loop does the copying.** It is idle otherwise, and its queue is bounded like any mailbox's.
+
+`PartialCutTest` cuts the only gateway from a leader, and two leaders from each other, both ways and each way. One seed in ten ends with such a cut, during which every commit must succeed.
+
+**What remains.** If the servers split in two, and each side has the majority of some group, no server connects them. Each side takes the other's groups for down.

@@ -70,7 +70,7 @@ No election took place in that run. On cores with a load of 100, such commits he
   that must move a long run of neighbours. Now the limit is 8 MB and is checked between writes, so a single insert always passes and is not rehearsed.
 - **An entry stops growing** once its step is too large to be fed.
 
-Not bounded: the time that range reads take to validate, and that of one pass over a very long list.
+Not bounded: the time of one pass over a very long list. Range reads were not either, until [later](range-reads.md).
 
 ## Tests that had been replaced
 
