@@ -1,5 +1,8 @@
 package dev.hawser.kernel.keys;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,10 +13,17 @@ import java.util.List;
  * <p>A search then touches a few neighbouring cache lines instead of an object per key, and copies of a node share the
  * array for as long as only values change. Neighbours mostly differ in their last bytes, so a prefix that they all have
  * is kept once. The layout is the count, {@code count + 1} offsets, the prefix, and each key's suffix. The numbers take
- * two bytes each. The first offset is thus also the end of the prefix.
+ * two bytes each. The first offset is thus also the end of the prefix. Eight spare bytes follow, so that a word can be
+ * loaded from the start of any suffix.
  */
 final class PackedKeys {
-    static final byte[] NONE = {0, 0, 0, 4};
+    static final byte[] NONE = {0, 0, 4, 0};
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle NUMBERS =
+            MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int HEAD_BYTES = 7;
+    private static final int LONG_SUFFIX = 8;
 
     private PackedKeys() {}
 
@@ -32,30 +42,26 @@ final class PackedKeys {
 
     static int compare(byte[] packed, int index, byte[] key) {
         int order = comparePrefix(packed, key);
-        return order != 0 ? order : compareSuffix(packed, index, key, prefixBytes(packed));
+        return order != 0 ? order : compareSuffix(packed, index, key);
     }
 
     /** Searches from the index {@code first} on, with the result of {@link Arrays#binarySearch(int[], int)}. */
     static int search(byte[] packed, int first, byte[] key) {
-        int low = first;
-        int high = count(packed) - 1;
+        int count = count(packed);
         int prefixOrder = comparePrefix(packed, key);
-        if (prefixOrder != 0) {
-            return -(prefixOrder > 0 ? low : high + 1) - 1;
+        if (prefixOrder != 0 || first >= count) {
+            return -(prefixOrder < 0 ? count : first) - 1;
         }
         int prefixBytes = prefixBytes(packed);
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            int order = compareSuffix(packed, middle, key, prefixBytes);
-            if (order == 0) {
-                return middle;
-            } else if (order < 0) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
+        long head = headOf(key, prefixBytes);
+        int found = first;
+        for (int span = count - first; span > 1; span -= span / 2) {
+            // Written without a branch, which the processor would guess wrong at every second step.
+            long isNotAbove = (compareByHead(packed, found + span / 2, key, head) - 1) >> (Long.SIZE - 1);
+            found += (int) isNotAbove & (span / 2);
         }
-        return -low - 1;
+        long order = compareByHead(packed, found, key, head);
+        return order == 0 ? found : -(order < 0 ? found + 1 : found) - 1;
     }
 
     static byte[] insert(byte[] packed, int index, byte[] key) {
@@ -120,18 +126,34 @@ final class PackedKeys {
         return Arrays.compareUnsigned(packed, prefixStart(packed), offset(packed, 0), key, 0, keyEnd);
     }
 
-    /** Suffixes mostly differ within a byte or two, where a plain loop beats the set-up of {@link Arrays#mismatch}. */
-    private static int compareSuffix(byte[] packed, int index, byte[] key, int prefixBytes) {
+    private static int compareSuffix(byte[] packed, int index, byte[] key) {
+        return Arrays.compareUnsigned(
+                packed, offset(packed, index), offset(packed, index + 1), key, prefixBytes(packed), key.length);
+    }
+
+    /** Compares a suffix with that of a key which has the prefix, and the given head. */
+    private static long compareByHead(byte[] packed, int index, byte[] key, long keyHead) {
         int start = offset(packed, index);
-        int length = offset(packed, index + 1) - start;
-        int common = Math.min(length, key.length - prefixBytes);
-        for (int i = 0; i < common; i++) {
-            int order = Byte.compareUnsigned(packed[start + i], key[prefixBytes + i]);
-            if (order != 0) {
-                return order;
-            }
+        long order = head((long) LONGS.get(packed, start), offset(packed, index + 1) - start) - keyHead;
+        return (keyHead & LONG_SUFFIX) != 0 && order == 0 ? compareSuffix(packed, index, key) : order;
+    }
+
+    private static long headOf(byte[] key, int prefixBytes) {
+        int length = key.length - prefixBytes;
+        long word = 0;
+        for (int i = 0; i < Math.min(length, HEAD_BYTES); i++) {
+            word |= (key[prefixBytes + i] & 0xFFL) << (Byte.SIZE * (HEAD_BYTES - i));
         }
-        return length - (key.length - prefixBytes);
+        return head(word, length);
+    }
+
+    /**
+     * Makes a suffix's head from a word that starts with it: its first seven bytes, and then its length up to eight. Heads
+     * are in the order of their suffixes, and equal only if those are equal or both long.
+     */
+    private static long head(long word, int length) {
+        long own = word & ~(-1L >>> (Byte.SIZE * Math.min(length, HEAD_BYTES)));
+        return own >>> 1 | Math.min(length, LONG_SUFFIX);
     }
 
     private static int prefixStart(byte[] packed) {
@@ -155,7 +177,7 @@ final class PackedKeys {
     }
 
     private static int number(byte[] packed, int position) {
-        return (packed[2 * position] & 0xFF) << 8 | (packed[2 * position + 1] & 0xFF);
+        return (char) NUMBERS.get(packed, 2 * position);
     }
 
     private static final class Builder {
@@ -167,7 +189,7 @@ final class PackedKeys {
         Builder(byte[] prefixSource, int prefixStart, int prefixBytes, int count, int suffixBytes) {
             this.prefixBytes = prefixBytes;
             end = tableBytes(count) + prefixBytes;
-            packed = new byte[end + suffixBytes];
+            packed = new byte[end + suffixBytes + Long.BYTES];
             System.arraycopy(prefixSource, prefixStart, packed, tableBytes(count), prefixBytes);
             writeNumber(count);
             writeNumber(end);
@@ -198,9 +220,7 @@ final class PackedKeys {
         }
 
         private void writeNumber(int number) {
-            packed[2 * numbersWritten] = (byte) (number >>> 8);
-            packed[2 * numbersWritten + 1] = (byte) number;
-            numbersWritten++;
+            NUMBERS.set(packed, 2 * numbersWritten++, (char) number);
         }
     }
 }

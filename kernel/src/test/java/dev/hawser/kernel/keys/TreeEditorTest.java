@@ -15,6 +15,25 @@ class TreeEditorTest {
     private final Random random = new Random(1);
 
     @Test
+    void ordersKeysThatDifferOnlyLateOrInTrailingZeros() {
+        byte[] digits = {0, 0, 0, 0, 1, (byte) 0xFE};
+        var tree = new TreeEditor<Integer>();
+        var model = new TreeMap<Key, Integer>();
+        for (int step = 0; step < 20_000; step++) {
+            byte[] bytes = new byte[random.nextInt(20)];
+            for (int i = 0; i < bytes.length; i++) {
+                bytes[i] = digits[random.nextInt(digits.length)];
+            }
+            Key key = Key.wrap(bytes);
+
+            assertThat(tree.get(key)).isEqualTo(model.put(key, step));
+            tree.put(key, step);
+        }
+
+        assertThat(List.copyOf(contents(tree, KeyRange.ALL).keySet())).isEqualTo(List.copyOf(model.keySet()));
+    }
+
+    @Test
     void behavesAsASortedMapWhileItGrowsAndShrinksToNothing() {
         var tree = new TreeEditor<Integer>();
         var model = new TreeMap<Key, Integer>();
