@@ -14,12 +14,18 @@ final class OriginLog {
     private long highestBirth;
     private long heardThrough;
 
+    /** Made only for a busy origin whose births come out of order. It spares searches, and changes no answer. */
+    private @Nullable RecentBirths recent;
+
     void add(Verdict verdict) {
         if (filling == null) {
             filling = new Block.Builder();
         }
         filling.add(verdict);
         highestBirth = Math.max(highestBirth, verdict.birth());
+        if (recent != null) {
+            recent.add(verdict.birth());
+        }
         if (filling.isFull()) {
             sealed.add(filling.seal(highestBirth));
             filling = null;
@@ -27,8 +33,11 @@ final class OriginLog {
     }
 
     List<Verdict> find(long birth) {
-        if (birth > highestBirth) {
+        if (birth > highestBirth || (recent != null && recent.rulesOut(birth))) {
             return List.of();
+        }
+        if (recent == null && !sealed.isEmpty()) {
+            recent = new RecentBirths(highestBirth);
         }
         List<Verdict> found = new ArrayList<>();
         if (filling != null) {
@@ -48,7 +57,9 @@ final class OriginLog {
     boolean forget(long floor, long longFloor) {
         Predicate<Block> spent = block -> Math.max(block.highestBirth(), block.newestCommit()) < floor
                 && (block.newestCommit() <= heardThrough || block.newestCommit() < longFloor);
-        sealed.removeIf(spent);
+        if (sealed.removeIf(spent) && sealed.isEmpty()) {
+            recent = null;
+        }
         if (filling != null && spent.test(filling.peek(highestBirth))) {
             filling = null;
         }

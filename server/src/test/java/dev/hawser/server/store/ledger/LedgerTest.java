@@ -9,7 +9,10 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +32,20 @@ class LedgerTest {
 
         for (long birth = 1; birth < 20_000; birth++) {
             assertThat(restored.commitTimeOf(id(birth))).isEqualTo(birth % 2 == 0 ? birth + 5000 : 0);
+        }
+    }
+
+    @Test
+    void aBusyOriginsRecentAndOldCommitsAreFoundWhileNewIdsKeepComingOutOfOrder() {
+        var random = new Random(1);
+        Set<Long> committed = new HashSet<>();
+        for (long now = 20_000; now < 60_000; now++) {
+            long birth = now - random.nextInt(random.nextInt(10) == 0 ? 10_000 : 100);
+
+            assertThat(ledger.commitTimeOf(id(birth))).isEqualTo(committed.contains(birth) ? birth + 1 : 0);
+            if (committed.add(birth)) {
+                commit(birth, birth + 1, 0);
+            }
         }
     }
 
