@@ -66,7 +66,7 @@ public class Copies {
 
     /** The product. */
     static class Packed implements Copy {
-        final ContentsEditor editor = new ContentsEditor(Pages.EMPTY, RANDOM.nextLong());
+        final ContentsEditor editor = new ContentsEditor(Pages.EMPTY, RANDOM.nextLong(), task -> {});
         volatile Contents latest;
 
         public void load(Slice puts) {

@@ -99,8 +99,9 @@ public final class HawserBuilder {
     }
 
     /**
-     * Sets where the bodies of asynchronous transactions run, and where futures complete. The default is the common fork-join pool. {@code
-     * Runnable::run} saves a handoff, but runs both on the connection's own thread, where they must be brief.
+     * Sets where the bodies of asynchronous transactions run, where futures complete, and where busy shares' copies are
+     * compacted, which takes a few milliseconds at a time. The default is the common fork-join pool. {@code
+     * Runnable::run} saves a handoff, but runs all that on the connection's own thread, where they must be brief.
      */
     public HawserBuilder executor(Executor executor) {
         this.executor = Objects.requireNonNull(executor);

@@ -56,7 +56,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         connection = new Connection(settings, loop, dialer, this);
         inbox = new Inbox(loop, this::flush);
         completions = new Completions(loop, settings.executor());
-        views = new Views(loop, connection, inbox, this);
+        views = new Views(loop, connection, inbox, settings.executor(), this);
         intake = new Intake(views, connection);
         shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
         watchers = new Watchers(inbox);

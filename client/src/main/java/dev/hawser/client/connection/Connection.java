@@ -88,6 +88,10 @@ public final class Connection {
         return session != null && session.isCongested();
     }
 
+    public boolean hasUnavailableShares() {
+        return !health.reachesAllShares();
+    }
+
     /** Tells whether the gateway has said that it cannot reach the share's group. After a pause, it is asked again. */
     public boolean isUnavailable(int share) {
         return health.isUnavailable(share);

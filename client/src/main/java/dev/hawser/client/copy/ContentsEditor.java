@@ -2,6 +2,7 @@ package dev.hawser.client.copy;
 
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.ChangeCursor;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A long tail makes folding cheap, as a page is then written once for several changes. But whoever scans must fold
  * for itself, once for each version. So tails start short, grow each time that one fills up, and are short again as soon
  * as one is scanned.
+ *
+ * <p>Folding a long tail takes milliseconds, in which the loop would serve nobody. So it is given to a helper shortly before the
+ * tail is full. The helper is never waited for: if it is late, the loop folds.
  */
 public final class ContentsEditor {
     private static final int SHORT_TAIL_BYTES = 2048;
@@ -24,9 +28,14 @@ public final class ContentsEditor {
      */
     private static final int SMALL_SHARE_TAIL_BYTES = 128 << 10;
 
+    /** A shorter tail is folded in less time than it takes to wake a thread. */
+    private static final int WORTH_A_HELPER_BYTES = 32 << 10;
+
+    private final Executor helper;
     private final ChangeCursor change = new ChangeCursor();
     private Pages base;
     private @Nullable Tail tail;
+    private @Nullable EarlyFold earlyFold;
     private int nextTailBytes = SHORT_TAIL_BYTES;
 
     /** How much of the longest tail may be used. */
@@ -36,8 +45,9 @@ public final class ContentsEditor {
      * Starts on some pages. The first fold comes early by a part that depends on the seed, or else all the copies that
      * were opened before a load set in would keep folding at the same moments.
      */
-    public ContentsEditor(Pages base, long seed) {
+    public ContentsEditor(Pages base, long seed, Executor helper) {
         this.base = base;
+        this.helper = helper;
         reach = Integer.toUnsignedLong(KeyHash.of(seed)) / (double) (1L << Integer.SIZE);
     }
 
@@ -65,6 +75,7 @@ public final class ContentsEditor {
             nextTailBytes = tail.scanned ? SHORT_TAIL_BYTES : tail.capacityBytes();
             base = tail.fold(tail.length());
             tail = null;
+            earlyFold = null;
         }
         return base;
     }
@@ -75,11 +86,39 @@ public final class ContentsEditor {
         if (tail != null && tail.scanned && tail.capacityBytes() > SHORT_TAIL_BYTES) {
             fold();
         }
+        takeEarlyFold();
+        if (tail != null && earlyFold == null && isDueForHelper(tail)) {
+            earlyFold = EarlyFold.start(tail, helper);
+        }
         return tail == null ? new Contents(base) : new Contents(tail);
     }
 
+    private boolean isDueForHelper(Tail current) {
+        return current.capacityBytes() >= WORTH_A_HELPER_BYTES && current.isNearlyFull() && !canGrow(current);
+    }
+
+    /** Moves to the helper's pages, if they are ready, and tells whether it did. */
+    private boolean takeEarlyFold() {
+        Pages pages = earlyFold == null ? null : earlyFold.pages();
+        if (earlyFold == null || pages == null || tail == null) {
+            return false;
+        }
+        int capacityBytes = Math.min(tail.capacityBytes() * GROWTH, longestTailBytes());
+        Tail rest = tail.restAfter(earlyFold.length(), pages, capacityBytes);
+        if (rest == null) {
+            fold();
+            return true;
+        }
+        rest.scanned = tail.scanned;
+        base = pages;
+        tail = rest;
+        earlyFold = null;
+        reach = 1;
+        return true;
+    }
+
     private void applyWithoutRoom() {
-        if (tail != null) {
+        if (!takeEarlyFold() && tail != null) {
             makeRoom(tail);
         }
         if (tail != null && tail.append(change)) {
@@ -96,12 +135,11 @@ public final class ContentsEditor {
     }
 
     private void makeRoom(Tail full) {
-        int grownBytes = (int) Math.min(reach * longestTailBytes(), full.capacityBytes() * GROWTH);
         if (full.scanned) {
             fold();
             return;
         }
-        Tail grown = grownBytes >= 2 * full.capacityBytes() ? full.grown(grownBytes) : null;
+        Tail grown = earlyFold == null && canGrow(full) ? full.grown(grownBytes(full)) : null;
         if (grown != null) {
             tail = grown;
         } else {
@@ -109,6 +147,14 @@ public final class ContentsEditor {
             nextTailBytes = full.capacityBytes() * GROWTH;
             reach = 1;
         }
+    }
+
+    private boolean canGrow(Tail current) {
+        return grownBytes(current) >= 2 * current.capacityBytes();
+    }
+
+    private int grownBytes(Tail current) {
+        return (int) Math.min(reach * longestTailBytes(), current.capacityBytes() * GROWTH);
     }
 
     private int longestTailBytes() {

@@ -33,6 +33,7 @@ final class Tail {
 
     private static final int LINK_BYTES = Integer.BYTES;
     private static final int BYTES_PER_SLOT = 32;
+    private static final int MARGIN_BYTES = 32 << 10;
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
     private static final VarHandle LINKS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -80,6 +81,26 @@ final class Tail {
             grown.link(change, hash, grown.placeOf(hash));
         }
         return grown;
+    }
+
+    /** Tells whether so little room is left that a fold had better begin. */
+    boolean isNearlyFull() {
+        int marginBytes = Math.min(changes.length / 4, MARGIN_BYTES);
+        return length >= changes.length - marginBytes
+                || chains >= maxChains() - maxChains() / (changes.length / marginBytes);
+    }
+
+    /** Returns a tail with the changes beyond a length, on the pages that those before it lead to, or null if they don't fit. */
+    @Nullable
+    Tail restAfter(int folded, Pages pages, int capacityBytes) {
+        var rest = new Tail(pages, capacityBytes);
+        var change = new ChangeCursor();
+        for (int next = folded; next < length; next = change.end()) {
+            if (!rest.append(change.moveTo(changes, next + LINK_BYTES, length))) {
+                return null;
+            }
+        }
+        return rest;
     }
 
     /** Appends a change, or returns false if there is no room. */
@@ -141,7 +162,11 @@ final class Tail {
 
     /** A search ends only at its chain or at a free slot, so some must stay free. */
     private boolean isIndexFull() {
-        return chains >= index.length * 3 / 4;
+        return chains >= maxChains();
+    }
+
+    private int maxChains() {
+        return index.length * 3 / 4;
     }
 
     private static boolean endsInManyPartials(int slot) {

@@ -261,6 +261,11 @@ public final class Bodies {
         }
 
         @Override
+        public void runAgainWithOthers() {
+            completions.add(this::runAgain);
+        }
+
+        @Override
         public void end(Ending ending) {
             completions.add(() -> endHere(ending));
         }

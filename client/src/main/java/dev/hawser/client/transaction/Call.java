@@ -52,6 +52,11 @@ final class Call {
     interface Caller {
         void runAgain();
 
+        /** Is {@link #runAgain} for one of many, whose threads the loop should not wake one by one. */
+        default void runAgainWithOthers() {
+            runAgain();
+        }
+
         void end(Ending ending);
     }
 

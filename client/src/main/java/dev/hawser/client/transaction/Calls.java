@@ -81,10 +81,10 @@ public final class Calls {
         }
         stages.enter(call, Stage.COMMITTED);
         call.commitTime = committed.time();
-        doom.onCommitted(call);
+
         call.tellDurable();
         if (ViewWaits.holds(views.latest(), call)) {
-            stages.end(call, call.committed(true));
+            endInView(call);
         } else {
             // Its lines stay held until the view has the commit, or the next in line would read the old values.
             stages.viewWaits.awaitCommit(call);
@@ -93,6 +93,11 @@ public final class Calls {
             }
         }
         dispatcher.sendUnsent();
+    }
+
+    private void endInView(Call call) {
+        doom.onInView(call);
+        stages.end(call, call.committed(true));
     }
 
     public void onDenied(ToProcess.Denied denied) {
@@ -168,7 +173,7 @@ public final class Calls {
     }
 
     public void onView(View view, boolean changed) {
-        stages.viewWaits.takeCommitsIn(view, call -> stages.end(call, call.committed(true)));
+        stages.viewWaits.takeCommitsIn(view, this::endInView);
         if (!views.isHeldBack()) {
             stages.viewWaits.heldBack().forEach(stages::runAgain);
         }

@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Doom {
     private static final int BUSY_CALLS = 64;
-    private static final int SLOTS = 1 << 16;
+    private static final int SLOTS = 1 << 14;
 
     /** The latest own commit to any key of each hash. It is made when the process is first busy. */
     private long @Nullable [] commitTimes;
 
-    void onCommitted(Call call) {
+    /** Notes a commit as it enters the view. Until then its lines keep others off. */
+    void onInView(Call call) {
         long[] times = commitTimes;
         if (times != null) {
             note(times, call.submission().readAndWritten, call.commitTime);
@@ -30,18 +31,21 @@ final class Doom {
     @Nullable
     Spot overwrittenRead(Call call, View latest, int callsInProgress) {
         Draft draft = Objects.requireNonNull(call.draft);
-        boolean mayBeDoomed = callsInProgress < BUSY_CALLS || draft.isKnownOverwritten() || hasCause(call.submission());
+        boolean mayBeDoomed = callsInProgress < BUSY_CALLS
+                || draft.isKnownOverwritten()
+                || hasCause(call.submission(), draft.unchangedThrough(), latest);
         return mayBeDoomed ? draft.overwrittenIn(latest) : null;
     }
 
-    private boolean hasCause(Submission run) {
+    private boolean hasCause(Submission run, long checkedTime, View latest) {
         if (commitTimes == null) {
             commitTimes = new long[SLOTS];
         }
-        long snapshot = run.attempt.snapshot();
-        return run.readsRanges
-                || anyAfter(commitTimes, run.readAndWritten, snapshot)
-                || anyAfter(commitTimes, run.onlyRead, snapshot);
+
+        return latest.time() > checkedTime
+                && (run.readsRanges
+                        || anyAfter(commitTimes, run.readAndWritten, checkedTime)
+                        || anyAfter(commitTimes, run.onlyRead, checkedTime));
     }
 
     private static void note(long[] times, List<Spot> written, long time) {
@@ -50,9 +54,9 @@ final class Doom {
         }
     }
 
-    private static boolean anyAfter(long[] times, List<Spot> read, long snapshot) {
+    private static boolean anyAfter(long[] times, List<Spot> read, long time) {
         for (Spot spot : read) {
-            if (times[slotOf(spot)] > snapshot) {
+            if (times[slotOf(spot)] > time) {
                 return true;
             }
         }

@@ -28,9 +28,11 @@ final class Draft implements RawTransaction {
     private final int run;
     private final View snapshot;
     private final Views views;
+    private final int closingsBefore;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
     private boolean over;
     private boolean knownOverwritten;
+    private long unchangedThrough;
 
     /** Recorded as well as thrown, so that a body which swallows the signal still cannot commit. */
     private @Nullable Stop stop;
@@ -40,6 +42,7 @@ final class Draft implements RawTransaction {
     Draft(TransactionId id, int run, Views views) {
         this.id = id;
         this.run = run;
+        this.closingsBefore = views.closings();
         this.snapshot = views.latest();
         this.views = views;
     }
@@ -98,6 +101,9 @@ final class Draft implements RawTransaction {
     /** Returns a share that the run used and that has been closed since, or null. */
     @Nullable
     ShareHandle closedShare() {
+        if (views.closings() == closingsBefore) {
+            return null;
+        }
         for (Touch touch : touches.values()) {
             if (touch.share.isClosed()) {
                 return touch.share;
@@ -120,12 +126,18 @@ final class Draft implements RawTransaction {
                 touch.unchangedIn = copy;
             }
         }
+        unchangedThrough = view.time();
         return null;
     }
 
     /** Tells whether {@link #overwrittenIn} has ever found a key. */
     boolean isKnownOverwritten() {
         return knownOverwritten;
+    }
+
+    /** Returns the time of the last view in which {@link #overwrittenIn} found no key. */
+    long unchangedThrough() {
+        return unchangedThrough;
     }
 
     private Touch touch(String share) {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * agree on the order, and there is no deadlock.
  */
 final class Lines {
-    private final Map<Spot, Line> bySpot = new HashMap<>();
+    /** Most look-ups find nothing, and in a fuller table each would first load another call's entry from memory. */
+    private static final float LOAD_FACTOR = 0.2f;
+
+    private final Map<Spot, Line> bySpot = new HashMap<>(16, LOAD_FACTOR);
     private final Consumer<Call> onAtFront;
 
     /** The consumer is given each waiting call once it holds all its lines. */

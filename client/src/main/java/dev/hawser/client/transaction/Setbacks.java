@@ -20,7 +20,7 @@ final class Setbacks {
         if (!connection.takesCommits()) {
             return unreachable(call, connection);
         }
-        if (call.submission == null) {
+        if (call.submission == null || !connection.hasUnavailableShares()) {
             return null;
         }
         for (ShareHandle share : call.submission.shares) {

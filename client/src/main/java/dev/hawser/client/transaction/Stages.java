@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls in progress. Each change of a call's {@link Stage} is made here, so that every queue hears of it. */
 final class Stages {
+    private static final int MANY_CALLS = 64;
+
     final Sender sender;
     final TurnRequests turnRequests;
     final Lines lines = new Lines(this::onAtFrontOfLine);
@@ -85,7 +87,11 @@ final class Stages {
         enter(call, Stage.RUNNING);
         call.draft = null;
         call.runsBefore = call.runs;
-        call.caller.runAgain();
+        if (count() < MANY_CALLS || call.holdsTurn()) {
+            call.caller.runAgain();
+        } else {
+            call.caller.runAgainWithOthers();
+        }
     }
 
     boolean endIfRefused(Call call) {

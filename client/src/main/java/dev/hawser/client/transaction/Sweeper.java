@@ -55,6 +55,10 @@ final class Sweeper {
     }
 
     private void tend(Call call, long now) {
+        if (call.isInFlight() && now - call.stageSinceMicros < SWEEP_MICROS / 2) {
+            // That is nearly every call of a busy process, and nothing can be due for it yet.
+            return;
+        }
         switch (call.stage) {
             case RUNNING -> {
                 if (now - call.stageSinceMicros > SLOW_RUN_MICROS) {

@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that wait for the view: to hold their commit, to be published, or to change something that they read. */
 final class ViewWaits {
-    private final PriorityQueue<Call> byCommitTime =
-            new PriorityQueue<>((a, b) -> Long.compare(a.commitTime, b.commitTime));
+    /** The time is copied, as sifting the queue would otherwise load a dozen calls that have left the cache. */
+    private record Committed(long time, Call call) implements Comparable<Committed> {
+        @Override
+        public int compareTo(Committed other) {
+            return Long.compare(time, other.time);
+        }
+    }
+
+    private final PriorityQueue<Committed> byCommitTime = new PriorityQueue<>();
     private final Set<Call> awaitingChange = new LinkedHashSet<>();
     private final Set<Call> heldBack = new LinkedHashSet<>();
 
@@ -54,20 +61,20 @@ final class ViewWaits {
     }
 
     void awaitCommit(Call call) {
-        byCommitTime.add(call);
+        byCommitTime.add(new Committed(call.commitTime, call));
     }
 
     void takeCommitsIn(View view, Consumer<Call> action) {
         List<Call> inDoubt = new ArrayList<>(0);
-        while (!byCommitTime.isEmpty() && byCommitTime.element().commitTime <= view.time()) {
-            Call call = byCommitTime.remove();
+        while (!byCommitTime.isEmpty() && byCommitTime.element().time <= view.time()) {
+            Call call = byCommitTime.remove().call;
             if (call.stage == Stage.COMMITTED && holds(view, call)) {
                 action.accept(call);
             } else if (call.stage == Stage.COMMITTED) {
                 inDoubt.add(call);
             }
         }
-        byCommitTime.addAll(inDoubt);
+        inDoubt.forEach(this::awaitCommit);
     }
 
     List<Call> changedIn(View view) {
@@ -78,6 +85,6 @@ final class ViewWaits {
 
     /** Drops the calls that ended at their deadline, which a stuck view would otherwise keep for ever. */
     void forgetEnded() {
-        byCommitTime.removeIf(call -> call.stage == Stage.DONE);
+        byCommitTime.removeIf(committed -> committed.call.stage == Stage.DONE);
     }
 }

@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Section;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** An open share as the loop sees it: its copy as of the last whole frame, and the edits of the frame under way. */
 final class LiveShare {
@@ -32,6 +33,7 @@ final class LiveShare {
     boolean handedOut;
 
     private final long seed;
+    private final Executor helper;
     private ShareCopy copy;
 
     /** Has the copy and, while a frame is staged, that frame's changes too. */
@@ -41,9 +43,10 @@ final class LiveShare {
     private boolean stagedCatchUp;
     private boolean stagedDoubts;
 
-    LiveShare(ShareHandle handle, long joinedAt) {
+    LiveShare(ShareHandle handle, long joinedAt, Executor helper) {
+        this.helper = helper;
         seed = joinedAt + handle.id();
-        editor = new ContentsEditor(Pages.EMPTY, seed);
+        editor = new ContentsEditor(Pages.EMPTY, seed, helper);
         this.handle = handle;
         copy = ShareCopy.of(handle.name(), Pages.EMPTY);
     }
@@ -65,7 +68,7 @@ final class LiveShare {
     }
 
     void stageEmptyCopy() {
-        editor = new ContentsEditor(Pages.EMPTY, seed);
+        editor = new ContentsEditor(Pages.EMPTY, seed, helper);
         staging = true;
         stagedCatchUp = true;
     }
@@ -103,7 +106,7 @@ final class LiveShare {
     }
 
     void dropStaged() {
-        editor = new ContentsEditor(copy.pages(), seed);
+        editor = new ContentsEditor(copy.pages(), seed, helper);
         endStaging();
     }
 

@@ -18,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class Views {
     private final Loop loop;
     private final Connection connection;
     private final Inbox inbox;
+    private final Executor helper;
     private final Listener listener;
     private final Map<Integer, LiveShare> byId = new LinkedHashMap<>();
     private final Map<String, LiveShare> byName = new HashMap<>();
@@ -56,7 +59,10 @@ public final class Views {
     /** Written under this object's lock, since any thread may take a share out of it. */
     private volatile View latest;
 
-    public Views(Loop loop, Connection connection, Inbox inbox, Listener listener) {
+    private final AtomicInteger closings = new AtomicInteger();
+
+    public Views(Loop loop, Connection connection, Inbox inbox, Executor helper, Listener listener) {
+        this.helper = helper;
         this.loop = loop;
         this.connection = connection;
         this.inbox = inbox;
@@ -68,6 +74,11 @@ public final class Views {
     /** Returns the newest published view. Any thread may call it. */
     public View latest() {
         return latest;
+    }
+
+    /** Returns a number that changes whenever a share has been closed. Any thread may call it. */
+    public int closings() {
+        return closings.get();
     }
 
     /** Tells whether frames have been received that the latest view does not show. */
@@ -185,7 +196,7 @@ public final class Views {
     void join(int id, String name) {
         LiveShare share = byName.get(name);
         if (share == null) {
-            share = new LiveShare(new ShareHandle(id, name, this::close), loop.nowMicros());
+            share = new LiveShare(new ShareHandle(id, name, this::close), loop.nowMicros(), helper);
             byId.put(id, share);
             byName.put(name, share);
         } else {
@@ -229,6 +240,7 @@ public final class Views {
             return false;
         }
         handle.markClosed();
+        closings.incrementAndGet();
         latest = latest.without(handle.name());
         return true;
     }

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ContentsTest {
     private record Version(Contents contents, NavigableMap<Key, byte[]> model) {}
 
-    private final ContentsEditor editor = new ContentsEditor(Pages.EMPTY, 1);
+    private final List<Runnable> helperTasks = new ArrayList<>();
+    private final ContentsEditor editor = new ContentsEditor(Pages.EMPTY, 1, helperTasks::add);
     private final NavigableMap<Key, byte[]> model = new TreeMap<>();
     private final Random random = new Random(1);
 
@@ -50,6 +51,32 @@ class ContentsTest {
             checkOrder(versions.get(i - 1), versions.get(i), KeyRange.ALL);
             checkOrder(versions.get(random.nextInt(i)), versions.get(i), randomRange(keys));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 200})
+    void versionsAreTheSameWhetherTheHelperFoldsInTimeOrLate(int framesPerHelping) {
+        int keys = 3_000;
+        int folds = 0;
+        var before = new Version(editor.freeze(), new TreeMap<>(model));
+        for (int frame = 1; frame <= 2_000; frame++) {
+            for (int i = 0; i < 20; i++) {
+                apply(randomChange(keyOf(random.nextInt(keys)), 5));
+            }
+            Contents contents = editor.freeze();
+            if (frame % framesPerHelping == 0) {
+                folds += helperTasks.size();
+                helperTasks.forEach(Runnable::run);
+                helperTasks.clear();
+            }
+            if (frame % 250 == 0) {
+                var after = new Version(contents, new TreeMap<>(model));
+                checkLookUps(before, after, keys);
+                before = after;
+            }
+        }
+
+        assertThat(folds).isGreaterThan(10);
     }
 
     @Test
