@@ -29,6 +29,11 @@ public final class ObjectMapper<T> {
     private static final String PLAIN_FIELD = "";
     private static final byte[] REMOVED = new byte[0];
 
+    /** Sending this much more costs less than a merge. */
+    private static final int FEW_BYTES = 32;
+
+    private static final int USUAL_PATCH_BYTES = 256;
+
     private static final ClassValue<ObjectMapper<?>> BY_CLASS = new ClassValue<>() {
         @Override
         protected ObjectMapper<?> computeValue(Class<?> type) {
@@ -126,7 +131,7 @@ public final class ObjectMapper<T> {
 
     /** Sends the fields that differ from the stored ones if those have been read, and otherwise all that the class has. */
     private void patch(ShareWriter share, Key key, RecordCodec record, T value, byte[] stored, boolean read) {
-        ByteWriter patch = new ByteWriter();
+        ByteWriter patch = new ByteWriter(Math.min(stored.length + FEW_BYTES, USUAL_PATCH_BYTES));
         FieldCursor storedFields = new FieldCursor(new ByteReader(stored));
         for (Component component : record.components()) {
             Slice storedField = storedFields.advanceTo(component.storedName());
@@ -145,9 +150,18 @@ public final class ObjectMapper<T> {
                 patch.writeBytes(component.storedName()).writeBytes(omitted ? REMOVED : field);
             }
         }
-        if (!read || patch.size() > 0) {
-            share.write(new Change.Patch(key, requireSize(patch.toArray())));
+        if (read && patch.size() == 0) {
+            return;
         }
+        byte[] fields = requireSize(patch.toArray());
+        // What was read is still there at commit, so the result is known. As a put it spares every replica and every
+        // copy
+        // the merge, and the look at the old object.
+        boolean nearlyWhole = read && stored.length <= fields.length + FEW_BYTES;
+        share.write(
+                nearlyWhole
+                        ? new Change.Put(key, requireSize(Fields.merge(stored, fields)))
+                        : new Change.Patch(key, fields));
     }
 
     private byte[] rewrite(byte[] object) {
