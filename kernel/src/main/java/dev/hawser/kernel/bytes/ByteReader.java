@@ -130,6 +130,13 @@ public final class ByteReader {
         return items;
     }
 
+    /** Reads a list that is likely to be passed on. See {@link DecodedList}. */
+    public <T> List<T> readListToPassOn(Function<ByteReader, T> readItem) {
+        int start = position;
+        List<T> items = readList(readItem);
+        return new DecodedList<>(items, new Slice(array, start, position - start));
+    }
+
     public void skip(int length) {
         advance(length);
     }
@@ -152,10 +159,13 @@ public final class ByteReader {
 
     private long readUnsigned() {
         long value = 0;
+        int next = position;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            int next = readByte();
-            value |= (long) (next & 0x7F) << shift;
-            if (next < 0x80) {
+            require(next < end, "the message is cut short");
+            byte part = array[next++];
+            value |= (long) (part & 0x7F) << shift;
+            if (part >= 0) {
+                position = next;
                 return value;
             }
         }

@@ -12,11 +12,14 @@ import java.util.function.BiConsumer;
 public final class ByteWriter {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int FIRST_BYTES = 128;
+    private static final int MAX_KEPT_BYTES = 128 << 10;
+
     private byte[] array;
     private int size;
 
     public ByteWriter() {
-        this(128);
+        this(FIRST_BYTES);
     }
 
     public ByteWriter(int capacity) {
@@ -58,6 +61,11 @@ public final class ByteWriter {
 
     /** Writes an unsigned number, seven bits to a byte, the least significant first. */
     public ByteWriter writeVarint(long value) {
+        // Most are lengths and counts of one byte, and this much is small enough to be inlined.
+        return (value & ~0x7FL) == 0 ? writeByte((int) value) : writeLongVarint(value);
+    }
+
+    private ByteWriter writeLongVarint(long value) {
         reserve((Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7);
         byte[] bytes = array;
         int next = size;
@@ -97,6 +105,12 @@ public final class ByteWriter {
 
     /** Writes the items after their count. */
     public <T> ByteWriter writeList(Collection<? extends T> items, BiConsumer<T, ByteWriter> writeItem) {
+        if (items instanceof DecodedList<?> decoded) {
+            return writeRaw(
+                    decoded.encoded().array(),
+                    decoded.encoded().offset(),
+                    decoded.encoded().length());
+        }
         writeVarint(items.size());
         for (T item : items) {
             writeItem.accept(item, this);
@@ -131,6 +145,16 @@ public final class ByteWriter {
         return size == array.length ? array : Arrays.copyOf(array, size);
     }
 
+    /**
+     * Returns a copy of what has been written, and starts again. A writer that is used like this, again and again, makes no
+     * garbage by growing.
+     */
+    public byte[] takeArray() {
+        byte[] written = Arrays.copyOf(array, size);
+        clear();
+        return written;
+    }
+
     /** Returns what has been written so far, without copying. Later writes do not disturb it. */
     public Slice toSlice() {
         return new Slice(array, 0, size);
@@ -141,13 +165,17 @@ public final class ByteWriter {
         return array;
     }
 
-    /** Starts again in the same array, which spoils whatever has been taken from this writer without copying. */
+    /** Starts again, in the same array unless that is large. This spoils whatever has been taken from this writer without copying. */
     public ByteWriter clear() {
         size = 0;
+        if (array.length > MAX_KEPT_BYTES) {
+            array = new byte[FIRST_BYTES];
+        }
         return this;
     }
 
-    private void reserve(int length) {
+    /** Makes room for so many more bytes, which spares growing step by step. */
+    public void reserve(int length) {
         if (array.length - size < length) {
             array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
         }

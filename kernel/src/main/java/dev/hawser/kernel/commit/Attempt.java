@@ -3,6 +3,7 @@ package dev.hawser.kernel.commit;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.objects.TxId;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -29,6 +30,11 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
      * below. So no two attempts have the same name, and votes on one are never taken for votes on the other.
      */
     public static final int ADOPTED_BASE = 1 << 30;
+
+    /** Returns the same attempt, without the hold on the message that it was read from. */
+    public Attempt detached() {
+        return new Attempt(id, number, rank, snapshot, heardThrough, new ArrayList<>(parts));
+    }
 
     public int itemCount() {
         int count = parts.size();
@@ -60,7 +66,7 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
                 in.readVarint(),
                 in.readVarint(),
                 in.readVarint(),
-                in.readList(Part::read));
+                in.readListToPassOn(Part::read));
     }
 
     /** Rejects what decodes, but no store should be given. */

@@ -35,6 +35,7 @@ public final class WriteAheadLog {
     private final IntConsumer onPinning;
     private final Segments segments;
     private final SpareFiles spares;
+    private final ByteWriter out = new ByteWriter();
 
     // Shared with the replicas' loops, under this object's lock.
     private final ArrayDeque<Write> waiting = new ArrayDeque<>();
@@ -194,12 +195,14 @@ public final class WriteAheadLog {
         segments.groupsPinning(SLACK_FACTOR * settings.checkpointLogBytes()).forEach(onPinning::accept);
     }
 
-    private static Slice encode(List<LogRecord> records) {
+    /** Returns bytes that are good until the next call. */
+    private Slice encode(List<LogRecord> records) {
         long estimate = Flush.HEADER_BYTES;
         for (LogRecord record : records) {
             estimate += 32 + Entry.sizeBytes(record.entries());
         }
-        var out = new ByteWriter(Math.toIntExact(estimate)).writeRaw(new byte[Flush.HEADER_BYTES]);
+        out.clear().reserve(Math.toIntExact(estimate));
+        out.writeRaw(new byte[Flush.HEADER_BYTES]);
         records.forEach(record -> record.write(out));
         return out.toSlice();
     }
@@ -209,6 +212,7 @@ public final class WriteAheadLog {
         to.sync();
         offset += bytes.length();
         segments.add(records, bytes.length());
+        out.clear();
     }
 
     private Disk.File beginSegment(Disk disk) throws IOException {

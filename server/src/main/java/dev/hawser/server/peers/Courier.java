@@ -6,8 +6,10 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.function.Function;
  */
 public final class Courier {
     private static final int FULL_PARCEL_BYTES = 256 << 10;
+    private static final int MAX_SPARE_WRITERS = 8;
 
     /** The order in which one turn's parcels leave. */
     private enum Urgency {
@@ -35,8 +38,9 @@ public final class Courier {
     private final Mesh mesh;
     private final Loop loop;
     private final ClusterClock clock;
-    private final Map<Mailbox, ByteWriter> parcels = new LinkedHashMap<>();
+    private final Map<Mailbox, Parcel> parcels = new LinkedHashMap<>();
     private final Set<Integer> answeredServers = new HashSet<>();
+    private final Deque<ByteWriter> spareWriters = new ArrayDeque<>();
     private boolean flushPosted;
     private int favouredServer;
 
@@ -51,19 +55,21 @@ public final class Courier {
     }
 
     public void send(Mailbox to, Message message) {
-        ByteWriter parcel = parcels.get(to);
+        Parcel parcel = parcels.get(to);
         if (parcel == null) {
-            parcel = message instanceof Circular circular ? ByteWriter.after(circular.parcel) : parcelOf(message);
+            parcel = message instanceof Circular circular
+                    ? new Parcel(ByteWriter.after(circular.parcel), false)
+                    : parcelOf(message);
             parcels.put(to, parcel);
             if (to.kind() == Mailbox.Kind.LANE) {
                 answeredServers.add(to.server());
             }
         } else {
-            message.write(parcel);
+            message.write(parcel.out);
         }
-        if (parcel.size() >= FULL_PARCEL_BYTES) {
+        if (parcel.out.size() >= FULL_PARCEL_BYTES) {
             parcels.remove(to);
-            mesh.send(to, parcel.toArray());
+            mesh.send(to, seal(parcel));
         } else if (!flushPosted) {
             flushPosted = true;
             loop.execute(this::flush);
@@ -72,7 +78,7 @@ public final class Courier {
 
     /** Encodes a message once, for sending to many. Those who get nothing else in the turn share one array. */
     public Message circular(Message message) {
-        return new Circular(parcelOf(message).toArray());
+        return new Circular(seal(parcelOf(message)));
     }
 
     /** Has this turn's parcels for the server leave before the others, which can take a millisecond to send. */
@@ -97,18 +103,25 @@ public final class Courier {
         mesh.close(kind, number);
     }
 
-    private ByteWriter parcelOf(Message first) {
-        ByteWriter parcel = new ByteWriter(512).writeLong(clock.now());
-        first.write(parcel);
-        return parcel;
+    private Parcel parcelOf(Message first) {
+        ByteWriter out = spareWriters.isEmpty() ? new ByteWriter() : spareWriters.pop();
+        first.write(out.writeLong(clock.now()));
+        return new Parcel(out, true);
+    }
+
+    private byte[] seal(Parcel parcel) {
+        if (!parcel.reusable || spareWriters.size() == MAX_SPARE_WRITERS) {
+            return parcel.out.toArray();
+        }
+        spareWriters.push(parcel.out);
+        return parcel.out.takeArray();
     }
 
     private void flush() {
         flushPosted = false;
         List<Mailbox> mailboxes = new ArrayList<>(parcels.keySet());
         mailboxes.sort(Comparator.comparing(this::urgencyOf));
-        mailboxes.forEach(
-                to -> mesh.send(to, Objects.requireNonNull(parcels.get(to)).toArray()));
+        mailboxes.forEach(to -> mesh.send(to, seal(Objects.requireNonNull(parcels.get(to)))));
         parcels.clear();
         answeredServers.clear();
         favouredServer = 0;
@@ -122,6 +135,9 @@ public final class Courier {
                 ? Urgency.AWAITED
                 : Urgency.NEWS;
     }
+
+    /** What is being collected for one mailbox. One that began as a circular is written on an array that others share. */
+    private record Parcel(ByteWriter out, boolean reusable) {}
 
     private static final class Circular implements Message {
         final byte[] parcel;

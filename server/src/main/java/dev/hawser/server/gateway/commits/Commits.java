@@ -14,6 +14,7 @@ import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
@@ -27,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +115,7 @@ public final class Commits {
         }
     }
 
-    private @Nullable Problem whyNotNow(Committer from, Attempt attempt, Set<Integer> groups) {
+    private @Nullable Problem whyNotNow(Committer from, Attempt attempt, List<Integer> groups) {
         for (int group : groups) {
             if (routes.isUnreachable(group)) {
                 return Routes.unavailable(group);
@@ -130,8 +130,10 @@ public final class Commits {
 
     private List<Request> requests(Split split, long rank, int bytes) {
         List<Request> requests = new ArrayList<>(split.groups().size());
-        split.forEachMessage(
-                routes.lane(), rank, bytes, (group, message) -> requests.add(new Request(group, load(group), message)));
+        for (Encoded message : split.messages(routes.lane(), rank, bytes)) {
+            int group = split.groups().get(requests.size());
+            requests.add(new Request(group, load(group), message));
+        }
         return requests;
     }
 

@@ -10,14 +10,9 @@ import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
 
 /** An attempt divided among the groups that it touches, and the message that each of them gets. */
 final class Split {
@@ -26,55 +21,69 @@ final class Split {
     /** Up to this much in all, each participant is also given the others' parts, so that this lane cannot hold them up. */
     private static final int MAX_SPARE_BYTES = 32 << 10;
 
-    private static final int SPARE_GUESS_BYTES = 512;
+    private static final Slice BLANK = Slice.of(new byte[0]);
 
     private final Attempt whole;
-    private final NavigableMap<Integer, List<Part>> partsByGroup = new TreeMap<>();
+    private final int[] groupOfPart;
+    private final List<Integer> groups = new ArrayList<>(2);
 
     /** Takes an attempt all of whose shares the caller has open. */
     Split(Caller caller, Attempt whole) {
         this.whole = whole;
-        for (Part part : whole.parts()) {
-            partsByGroup
-                    .computeIfAbsent(groupOf(caller, part), unused -> new ArrayList<>(2))
-                    .add(part);
-        }
-        if (partsByGroup.size() > 1) {
-            partsByGroup.replaceAll((group, own) -> withMentions(caller, group));
+        groupOfPart = new int[whole.parts().size()];
+        for (int i = 0; i < groupOfPart.length; i++) {
+            groupOfPart[i] = Objects.requireNonNull(
+                            caller.share(whole.parts().get(i).share()))
+                    .group();
+            int place = Collections.binarySearch(groups, groupOfPart[i]);
+            if (place < 0) {
+                groups.add(-place - 1, groupOfPart[i]);
+            }
         }
     }
 
     /** Returns the groups in rising order. */
-    Set<Integer> groups() {
-        return partsByGroup.keySet();
+    List<Integer> groups() {
+        return groups;
     }
 
-    /** Gives the action each group and its message, for an attempt that came in so many bytes. */
-    void forEachMessage(int lane, long rank, int bytes, BiConsumer<Integer, Encoded> action) {
-        List<Integer> groups = List.copyOf(groups());
+    /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
+    List<Encoded> messages(int lane, long rank, int bytes) {
         boolean readOnly = whole.writesNothing();
-        int lastVoter = lastVoter();
-        Map<Integer, Attempt> attempts = new LinkedHashMap<>();
-        partsByGroup.forEach((group, parts) -> attempts.put(
-                group, new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts)));
         boolean spared = !readOnly && groups.size() > 1 && (long) bytes * groups.size() <= MAX_SPARE_BYTES;
-        List<Slice> encoded =
-                spared ? attempts.values().stream().map(Split::encode).toList() : List.of();
-        attempts.forEach((group, own) -> {
-            List<Slice> spares = spared ? sparesBeside(groups.indexOf(group), encoded) : List.of();
+        List<Attempt> attempts = new ArrayList<>(groups.size());
+        List<Slice> spares = new ArrayList<>(0);
+        for (int group : groups) {
+            List<Part> parts = groups.size() == 1 ? whole.parts() : withMentions(group);
+            var own = new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts);
+            attempts.add(own);
+            if (spared) {
+                spares.add(encode(own, bytes + ENVELOPE_BYTES));
+            }
+        }
+        int lastVoter = lastVoter();
+        int expectedBytes = bytes + ENVELOPE_BYTES * groups.size();
+        List<Encoded> messages = new ArrayList<>(groups.size());
+        for (int i = 0; i < groups.size(); i++) {
             Message message = readOnly
-                    ? new ToGroup.Check(lane, own)
-                    : new ToGroup.Validate(lane, groups, own, group == lastVoter, spares);
-            action.accept(group, Encoded.of(message, bytes + ENVELOPE_BYTES));
-        });
+                    ? new ToGroup.Check(lane, attempts.get(i))
+                    : new ToGroup.Validate(
+                            lane,
+                            groups,
+                            attempts.get(i),
+                            groups.get(i) == lastVoter,
+                            spared ? sparesBeside(i, spares) : List.of());
+            messages.add(Encoded.of(message, spared ? expectedBytes : bytes + ENVELOPE_BYTES));
+        }
+        return messages;
     }
 
     /** Returns the group's parts, and a mention of each share that is written elsewhere, for its doubts to name. */
-    private List<Part> withMentions(Caller caller, int group) {
-        List<Part> parts = new ArrayList<>(whole.parts().size());
-        for (Part part : whole.parts()) {
-            boolean isOwn = groupOf(caller, part) == group;
-            if (isOwn && !part.isEmpty()) {
+    private List<Part> withMentions(int group) {
+        List<Part> parts = new ArrayList<>(groupOfPart.length);
+        for (int i = 0; i < groupOfPart.length; i++) {
+            Part part = whole.parts().get(i);
+            if (groupOfPart[i] == group && !part.isEmpty()) {
                 parts.add(part);
             } else if (!part.writes().isEmpty()) {
                 parts.add(Part.mentionOf(part.share()));
@@ -88,20 +97,19 @@ final class Split {
      * writers that never conflict would otherwise go one at a time. The last voter needs no marks.
      */
     private int lastVoter() {
-        if (partsByGroup.size() > 1) {
-            for (var entry : partsByGroup.entrySet()) {
-                for (Part part : entry.getValue()) {
-                    if (part.writes().stream().anyMatch(Write::changesAnOrder)) {
-                        return entry.getKey();
-                    }
+        int lowest = 0;
+        for (int i = 0; groups.size() > 1 && i < groupOfPart.length; i++) {
+            for (Write write : whole.parts().get(i).writes()) {
+                if (write.changesAnOrder() && (lowest == 0 || groupOfPart[i] < lowest)) {
+                    lowest = groupOfPart[i];
                 }
             }
         }
-        return 0;
+        return lowest;
     }
 
-    private static Slice encode(Attempt attempt) {
-        var out = new ByteWriter(SPARE_GUESS_BYTES);
+    private static Slice encode(Attempt attempt, int expectedBytes) {
+        var out = new ByteWriter(expectedBytes);
         attempt.write(out);
         return out.toSlice();
     }
@@ -109,11 +117,7 @@ final class Split {
     /** Returns the encoded attempts, with a blank in the place of the receiver's own. */
     private static List<Slice> sparesBeside(int own, List<Slice> attempts) {
         List<Slice> spares = new ArrayList<>(attempts);
-        spares.set(own, Slice.of(new byte[0]));
+        spares.set(own, BLANK);
         return spares;
-    }
-
-    private static int groupOf(Caller caller, Part part) {
-        return Objects.requireNonNull(caller.share(part.share())).group();
     }
 }

@@ -39,8 +39,10 @@ final class Hurry {
         if (time < lowest) {
             return false;
         }
-        add(time);
-        open.want(routes, highest);
+        if (time > highest) {
+            highest = time;
+            open.want(routes, time);
+        }
         return true;
     }
 

@@ -119,9 +119,7 @@ final class ShareSet {
     }
 
     void want(Routes routes, long time) {
-        for (GroupProgress group : groups()) {
-            routes.want(group, time);
-        }
+        routes.want(groups(), time);
     }
 
     /** Wants a time that may be the view that the process came with. One that no clock here has reached is waited for. */

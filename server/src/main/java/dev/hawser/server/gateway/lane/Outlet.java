@@ -56,7 +56,7 @@ public final class Outlet {
 
     /** Says about how much is to be sent next, which spares the packet's growing. */
     public void expect(int bytes) {
-        writer(bytes);
+        writer(bytes).reserve(bytes);
     }
 
     /** Returns how much has been sent so far, the packet under way included. */

@@ -57,11 +57,14 @@ public final class Routes {
         leaders.send(courier, group, message);
     }
 
-    /** Has a quiet group log the time, which must be a server's and never a process's. */
-    public void want(GroupProgress group, long time) {
-        if (group.closed().last() < time && !group.isBusy(loop.nowMicros())) {
-            // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
-            ask(group, time, Math.max(time, clock.now()));
+    /** Has the quiet ones among the groups log the time, which must be a server's and never a process's. */
+    public void want(GroupProgress[] groups, long time) {
+        long nowMicros = loop.nowMicros();
+        for (GroupProgress group : groups) {
+            if (group.closed().last() < time && !group.isBusy(nowMicros)) {
+                // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
+                ask(group, time, Math.max(time, clock.now()));
+            }
         }
     }
 

@@ -11,7 +11,6 @@ import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -168,7 +167,7 @@ final class Turn {
 
     /** Ends the turn everywhere. */
     void leave() {
-        spend(Collections.emptySet()).run();
+        spend(List.of()).run();
     }
 
     /**
@@ -176,7 +175,7 @@ final class Turn {
      *
      * @return what ends it in those groups too
      */
-    Runnable spend(Set<Integer> validating) {
+    Runnable spend(List<Integer> validating) {
         frameWait.cancel();
         lease.cancel();
         taker.account.giveBack(terms.bytes);

@@ -14,12 +14,10 @@ import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ToLane.TurnNear;
 import dev.hawser.server.peers.ToLane.TurnReady;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -96,7 +94,7 @@ public final class Turns {
 
     /** Ends the id's turn, if the session has one. */
     public void end(Caller caller, TxId id) {
-        spend(caller, id, Collections.emptySet()).run();
+        spend(caller, id, List.of()).run();
     }
 
     /**
@@ -104,7 +102,7 @@ public final class Turns {
      *
      * @return what must be run at the verdict, in case a repeat of the request was overtaken by the attempt
      */
-    public Runnable spend(Caller caller, TxId id, Set<Integer> groups) {
+    public Runnable spend(Caller caller, TxId id, List<Integer> groups) {
         Turn turn = turns.isEmpty() ? null : turns.get(id);
         return turn != null && turn.taker.caller.equals(caller) ? turn.spend(groups) : () -> {};
     }

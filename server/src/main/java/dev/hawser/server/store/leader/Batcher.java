@@ -52,6 +52,7 @@ final class Batcher {
     private final PriorityQueue<Due> early = new PriorityQueue<>(Comparator.comparingLong(Due::time));
     private final Deque<Item> queued = new ArrayDeque<>();
     private final Deque<Flight> inFlight = new ArrayDeque<>();
+    private final ByteWriter out = new ByteWriter();
     private long proposedClock;
     private long wantedClock;
     private boolean catchUpScheduled;
@@ -235,7 +236,7 @@ final class Batcher {
         }
         var batch = new Batch(proposedClock, stamps.proposal(), new ArrayList<>());
         List<Item> items = new ArrayList<>();
-        ByteWriter out = Batch.header(batch.clock(), batch.earliestProposal());
+        Batch.header(batch.clock(), batch.earliestProposal(), out);
         while (!queued.isEmpty() && out.size() < FULL_BATCH_BYTES) {
             Item item = queued.remove();
             items.add(item);
@@ -247,9 +248,9 @@ final class Batcher {
         hurried = !queued.isEmpty();
         inFlight.add(new Flight(batch, items, context.nowMicros()));
         if (overtaking && mostlyServesTurns()) {
-            replica.proposeUrgently(out.toArray());
+            replica.proposeUrgently(out.takeArray());
         } else {
-            replica.propose(out.toArray());
+            replica.propose(out.takeArray());
         }
         overtaking = false;
         catchUp();

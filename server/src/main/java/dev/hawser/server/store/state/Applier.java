@@ -37,10 +37,11 @@ public final class Applier {
     private final Rehearsal rehearsal;
     private final long earliestProposal;
     private final ClosedTimes closedBefore;
-    private final ByteWriter feed = new ByteWriter(1024);
+    private final ByteWriter feed;
 
     private Applier(GroupState state, Batch batch) {
         this.state = state;
+        feed = state.feedRoom.clear();
         validator = new Validator(state);
         rehearsal = new Rehearsal(state);
         earliestProposal = batch.earliestProposal();
@@ -65,7 +66,7 @@ public final class Applier {
             applier.prefetch(commands);
             commands.forEach(command -> votes.add(applier.apply(command)));
         }
-        var step = new FeedStep(state.index, index, state.closed(), applier.feed.toArray());
+        var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray());
         long lowestBefore = applier.closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
@@ -225,13 +226,16 @@ public final class Applier {
             if (!part.writes().isEmpty()) {
                 long closed = closedBefore.ofShare(part.share());
                 invariant(time > closed, "an entry at %s lies within the closed time %s", time, closed);
-                var entry =
-                        new EntryWriter(state.shares.computeIfAbsent(part.share(), unused -> new ShareObjects()), time);
+                var entry = new EntryWriter(
+                        state.shares.computeIfAbsent(part.share(), unused -> new ShareObjects()),
+                        time,
+                        state.entryRoom);
                 changes.accept(part, entry);
                 // A step that is past the limit will be dropped, so the rest of it need not be built.
                 if (feed.size() <= FeedStep.MAX_BYTES) {
                     entry.publish(part.share(), attempt.id(), feed);
                 }
+                state.entryRoom.clear();
             }
         }
     }

@@ -14,8 +14,8 @@ public record Batch(long clock, long earliestProposal, List<Command> commands) {
     private static final int VERSION = 1;
 
     /** Starts the encoding of a batch. Its commands are written after this, one after another. */
-    public static ByteWriter header(long clock, long earliestProposal) {
-        return new ByteWriter(4096).writeByte(VERSION).writeVarint(clock).writeVarint(earliestProposal);
+    public static ByteWriter header(long clock, long earliestProposal, ByteWriter out) {
+        return out.writeByte(VERSION).writeVarint(clock).writeVarint(earliestProposal);
     }
 
     public static long clockOf(byte[] bytes) {

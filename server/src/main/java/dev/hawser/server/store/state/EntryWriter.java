@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class EntryWriter implements Workspace {
     private final ShareObjects share;
     private final long time;
-    private final ByteWriter changes = new ByteWriter();
+    private final ByteWriter changes;
 
-    EntryWriter(ShareObjects share, long time) {
+    /** Takes an empty writer to collect the changes in. */
+    EntryWriter(ShareObjects share, long time, ByteWriter changes) {
+        this.changes = changes;
         this.share = share;
         this.time = time;
     }

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.state;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
@@ -20,6 +21,12 @@ public final class GroupState {
     final Undecided undecided = new Undecided();
     final Ledger ledger = new Ledger();
     final long bornAfter;
+
+    /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
+    final ByteWriter feedRoom = new ByteWriter();
+
+    final ByteWriter entryRoom = new ByteWriter();
+
     private final ShareObjects neverWritten = new ShareObjects();
     long index;
     long last;

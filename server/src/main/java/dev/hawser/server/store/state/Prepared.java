@@ -5,11 +5,14 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.server.peers.AttemptId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** An attempt on several groups that this one has voted yes on. It never expires: only a decision ends it. */
 public final class Prepared {
+    private static final int FEW_CLAIMS = 24;
+
     private final AttemptId id;
     private final List<Integer> groups;
     private final Attempt attempt;
@@ -22,14 +25,39 @@ public final class Prepared {
 
     Prepared(List<Integer> groups, Attempt attempt, long proposal) {
         this.groups = groups;
-        this.attempt = attempt;
+        this.attempt = attempt.detached();
         this.proposal = proposal;
         this.earliestTime = proposal;
 
         id = AttemptId.of(attempt);
-        claims = Claim.of(attempt);
         stakes = new Stakes(attempt);
+        claims = withoutCoveredReads(Claim.of(attempt));
         writes = !attempt.writesNothing();
+    }
+
+    /** A write's mark keeps off all that a read's would, and most attempts write just what they have read. */
+    private static List<Claim> withoutCoveredReads(List<Claim> claims) {
+        if (claims.size() > FEW_CLAIMS) {
+            return claims;
+        }
+        List<Claim> needed = new ArrayList<>(claims.size());
+        for (Claim claim : claims) {
+            if (claim.mode() != Claim.Mode.READ || !isWritten(claim, claims)) {
+                needed.add(claim);
+            }
+        }
+        return needed;
+    }
+
+    private static boolean isWritten(Claim read, List<Claim> claims) {
+        for (Claim other : claims) {
+            if (other.mode() == Claim.Mode.WRITE
+                    && other.share() == read.share()
+                    && other.span().equals(read.span())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public AttemptId id() {

@@ -43,7 +43,7 @@ public final class ScriptedGroup {
 
     public @Nullable Vote apply(Command command) {
         // Through the encoding, as a follower gets it.
-        ByteWriter out = Batch.header(state.last() + 10, 0);
+        ByteWriter out = Batch.header(state.last() + 10, 0, new ByteWriter());
         command.write(out);
         return Applier.apply(state, state.index() + 1, Batch.decode(out.toArray()))
                 .votes()
