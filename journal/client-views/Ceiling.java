@@ -48,7 +48,7 @@ public final class Ceiling implements Link {
         var gateway = new Ceiling();
         Duration patience = Duration.ofSeconds(30);
         var settings = new ClientSettings(
-                List.of("a:1"), patience, patience, () -> "", false, null, ForkJoinPool.commonPool(), false, false);
+                List.of("a:1"), patience, patience, () -> "", false, null, ForkJoinPool.commonPool(), false, false, false);
         HawserClient client = HawserClient.start(settings, gateway.clientLoop, (address, listener) -> {
             gateway.listener = listener;
             return gateway;
