@@ -58,7 +58,7 @@ public final class CheckpointFiles {
         inBackground(disk -> folder.withdrawLatest(this));
     }
 
-    /** Writes a checkpoint at the folder's pace, and ends the turn. */
+    /** Writes a checkpoint at the folder's pace, in a turn that has come, and ends the turn. */
     public void write(CheckpointHeader header, StateMachine.Checkpoint state, Consumer<StoredCheckpoint> onDurable) {
         inBackground(disk -> {
             var blocks = new Blocks();

@@ -24,9 +24,8 @@ class RaftTest {
         for (Node node : cluster.nodes()) {
             var disk = new MemoryDisk();
             var loop = new FakeLoop(cluster.scheduler());
-            new CheckpointFolder(new GuardedDisk(disk, failure -> {}), loop, 1 << 30)
-                    .filesOf(0, 0, loop)
-                    .write(header, node.ledger().checkpoint(), stored -> {});
+            var files = new CheckpointFolder(new GuardedDisk(disk, failure -> {}), loop, 1 << 30).filesOf(0, 0, loop);
+            files.awaitTurn(() -> files.write(header, node.ledger().checkpoint(), stored -> {}));
             cluster.runMillis(10);
             node.restartWith(disk);
         }
