@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.kernel.runtime.Micros;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,11 @@ final class Door {
     private static final String TOO_FAST =
             "This connection starts transactions faster than the cluster commits them. Slow down, and try again.";
 
+    /** A slow spell, as when a server takes over, leaves less than this. Twice the capacity has piled up more by the time it shows. */
+    private static final long TOLERATED_MICROS = Micros.ofSeconds(2);
+
     /** That of the calls which wait for room to be sent. */
-    final Backlog backlog = new Backlog(Window.MIN_SIZE, 0);
+    final Backlog backlog = new Backlog(Window.MIN_SIZE, TOLERATED_MICROS);
 
     private final AtomicInteger inProgress = new AtomicInteger();
     private volatile boolean hasQueue;

@@ -51,11 +51,12 @@ public final class Planner {
         return planner.nextMove().or(planner::nextLeader);
     }
 
-    /** A possible move, and what it gains. */
-    private record Option(Command.Move move, boolean vacates, int zoneGain, int loadGap) {
+    /** A possible move, and what it gains. Among equals, one that moves a follower spares its group a hand-over. */
+    private record Option(Command.Move move, boolean vacates, int zoneGain, int loadGap, boolean keepsLeader) {
         static final Comparator<Option> WORTH = Comparator.comparing(Option::vacates)
                 .thenComparingInt(Option::zoneGain)
-                .thenComparingInt(Option::loadGap);
+                .thenComparingInt(Option::loadGap)
+                .thenComparing(Option::keepsLeader);
 
         boolean gains() {
             return vacates || zoneGain > 0 || (zoneGain == 0 && loadGap >= 2);
@@ -103,7 +104,12 @@ public final class Planner {
                 int loadGap = group.number() == Directory.GROUP
                         ? 0
                         : replicaCounts.getOrDefault(from, 0) - replicaCounts.getOrDefault(to, 0);
-                options.add(new Option(new Command.Move(group.number(), from, to), vacates, zoneGain, loadGap));
+                options.add(new Option(
+                        new Command.Move(group.number(), from, to),
+                        vacates,
+                        zoneGain,
+                        loadGap,
+                        from != group.preferredLeader()));
             }
         }
     }
