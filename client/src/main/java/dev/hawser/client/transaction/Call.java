@@ -106,6 +106,9 @@ final class Call {
     @Nullable
     Submission submission;
 
+    /** The size of the submission's message. It is here since the submission has left the cache by the time of the verdict. */
+    int messageBytes;
+
     @Nullable
     Object value;
 
@@ -128,7 +131,7 @@ final class Call {
     @Nullable
     Spot contested;
 
-    final List<Lines.Line> lines = new ArrayList<>(4);
+    final List<Line> lines = new ArrayList<>(4);
     int linesAwaited;
 
     /** The queue of {@link Crowds} in which it waits, or last waited. */

@@ -10,6 +10,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.List;
 
 /**
  * The side of transactions that is on the loop. It takes what bodies, gateways and views have to say, and moves the calls
@@ -84,7 +85,7 @@ public final class Calls {
 
         call.tellDurable();
         if (ViewWaits.holds(views.latest(), call)) {
-            endInView(call);
+            endInView(List.of(call));
         } else {
             // Its lines stay held until the view has the commit, or the next in line would read the old values.
             stages.viewWaits.awaitCommit(call);
@@ -95,9 +96,13 @@ public final class Calls {
         dispatcher.sendUnsent();
     }
 
-    private void endInView(Call call) {
-        doom.onInView(call);
-        stages.end(call, call.committed(true));
+    private void endInView(List<Call> committed) {
+        for (Call call : committed) {
+            doom.onInView(call);
+        }
+        for (Call call : committed) {
+            stages.end(call, call.committed(true));
+        }
     }
 
     public void onDenied(ToProcess.Denied denied) {
@@ -173,7 +178,7 @@ public final class Calls {
     }
 
     public void onView(View view, boolean changed) {
-        stages.viewWaits.takeCommitsIn(view, this::endInView);
+        endInView(stages.viewWaits.takeCommitsIn(view));
         if (!views.isHeldBack()) {
             stages.viewWaits.heldBack().forEach(stages::runAgain);
         }

@@ -14,17 +14,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Doom {
     private static final int BUSY_CALLS = 64;
-    private static final int SLOTS = 1 << 14;
+    private static final int SLOTS = 1 << 16;
 
-    /** The latest own commit to any key of each hash. It is made when the process is first busy. */
-    private long @Nullable [] commitTimes;
+    /**
+     * The low half of the time of the latest own commit to any key of each hash. It is made when the process is first
+     * busy. A time that is over half an hour old may seem new, which costs one look.
+     */
+    private int @Nullable [] commitTimes;
 
     /** Notes a commit as it enters the view. Until then its lines keep others off. */
     void onInView(Call call) {
-        long[] times = commitTimes;
-        if (times != null) {
-            note(times, call.submission().readAndWritten, call.commitTime);
-            note(times, call.submission().onlyWritten, call.commitTime);
+        int[] times = commitTimes;
+        for (int i = 0; times != null && i < call.lines.size(); i++) {
+            times[call.lines.get(i).hash & (SLOTS - 1)] = (int) call.commitTime;
         }
     }
 
@@ -39,31 +41,21 @@ final class Doom {
 
     private boolean hasCause(Submission run, long checkedTime, View latest) {
         if (commitTimes == null) {
-            commitTimes = new long[SLOTS];
+            commitTimes = new int[SLOTS];
         }
-
         return latest.time() > checkedTime
                 && (run.readsRanges
                         || anyAfter(commitTimes, run.readAndWritten, checkedTime)
                         || anyAfter(commitTimes, run.onlyRead, checkedTime));
     }
 
-    private static void note(long[] times, List<Spot> written, long time) {
-        for (Spot spot : written) {
-            times[slotOf(spot)] = Math.max(times[slotOf(spot)], time);
-        }
-    }
-
-    private static boolean anyAfter(long[] times, List<Spot> read, long time) {
+    private static boolean anyAfter(int[] times, List<Spot> read, long time) {
         for (Spot spot : read) {
-            if (times[slotOf(spot)] > time) {
+            int noted = times[spot.hashCode() & (SLOTS - 1)];
+            if (noted != 0 && noted - (int) time > 0) {
                 return true;
             }
         }
         return false;
-    }
-
-    private static int slotOf(Spot spot) {
-        return spot.hashCode() & (SLOTS - 1);
     }
 }

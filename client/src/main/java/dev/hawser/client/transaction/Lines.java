@@ -1,11 +1,8 @@
 package dev.hawser.client.transaction;
 
 import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  * agree on the order, and there is no deadlock.
  */
 final class Lines {
-    /** Most look-ups find nothing, and in a fuller table each would first load another call's entry from memory. */
-    private static final float LOAD_FACTOR = 0.2f;
-
-    private final Map<Spot, Line> bySpot = new HashMap<>(16, LOAD_FACTOR);
+    private final LineTable bySpot = new LineTable();
     private final Consumer<Call> onAtFront;
 
     /** The consumer is given each waiting call once it holds all its lines. */
@@ -102,13 +96,13 @@ final class Lines {
     }
 
     private Line takeIfFree(Call call, Spot spot) {
-        var fresh = new Line(spot, call);
-        Line taken = bySpot.putIfAbsent(spot, fresh);
-        if (taken != null) {
-            return taken;
+        Line line = bySpot.get(spot);
+        if (line == null) {
+            line = new Line(spot, call);
+            bySpot.add(line);
+            call.lines.add(line);
         }
-        call.lines.add(fresh);
-        return fresh;
+        return line;
     }
 
     private void enter(Call call, Spot spot) {
@@ -145,24 +139,12 @@ final class Lines {
         }
         Call next = line.waiting == null ? null : line.waiting.poll();
         if (next == null) {
-            bySpot.remove(line.spot);
+            bySpot.remove(line);
             return;
         }
         line.holder = next;
         if (--next.linesAwaited == 0) {
             onAtFront.accept(next);
-        }
-    }
-
-    /** The calls that want one key. */
-    static final class Line {
-        private final Spot spot;
-        private Call holder;
-        private @Nullable Deque<Call> waiting;
-
-        private Line(Spot spot, Call holder) {
-            this.spot = spot;
-            this.holder = holder;
         }
     }
 }

@@ -46,13 +46,14 @@ final class Sender {
     boolean retain(Call call, Submission submission) {
         release(call);
         call.submission = submission;
-        retainedBytes += submission.message.length;
+        call.messageBytes = submission.message.length;
+        retainedBytes += call.messageBytes;
         return retainedBytes <= MAX_RETAINED_BYTES;
     }
 
     void release(Call call) {
         if (call.submission != null) {
-            retainedBytes -= call.submission.message.length;
+            retainedBytes -= call.messageBytes;
             call.submission = null;
         }
     }
@@ -60,7 +61,7 @@ final class Sender {
     void onStage(Call call, Stage next, long nowMicros) {
         if (call.stage == Stage.COMMITTED) {
             // A large attempt is slow without any queue. It is allowed a microsecond for ten bytes.
-            long transferMicros = call.submission().message.length / 10;
+            long transferMicros = call.messageBytes / 10;
             long sentMicros = Math.min(call.sentMicros + transferMicros, nowMicros);
             window.onBack(sentMicros - call.threadWaitMicros, nowMicros, roomTaken, awaitingTurns);
         }

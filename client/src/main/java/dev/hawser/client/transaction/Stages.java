@@ -67,11 +67,7 @@ final class Stages {
     @Nullable
     Call answered(TxId id, int attempt) {
         Call call = byId.get(id);
-        return call != null
-                        && call.stage == Stage.SENT
-                        && call.submission().attempt.number() == attempt
-                ? call
-                : null;
+        return call != null && call.stage == Stage.SENT && call.nextAttempt - 1 == attempt ? call : null;
     }
 
     void enter(Call call, Stage next) {

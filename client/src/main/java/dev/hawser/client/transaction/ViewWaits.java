@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that wait for the view: to hold their commit, to be published, or to change something that they read. */
@@ -64,17 +63,21 @@ final class ViewWaits {
         byCommitTime.add(new Committed(call.commitTime, call));
     }
 
-    void takeCommitsIn(View view, Consumer<Call> action) {
-        List<Call> inDoubt = new ArrayList<>(0);
+    /** Each step has a loop of its own, in which the processor fetches several calls from memory at once. */
+    List<Call> takeCommitsIn(View view) {
+        List<Call> due = new ArrayList<>(0);
         while (!byCommitTime.isEmpty() && byCommitTime.element().time <= view.time()) {
-            Call call = byCommitTime.remove().call;
+            due.add(byCommitTime.remove().call);
+        }
+        List<Call> inView = new ArrayList<>(due.size());
+        for (Call call : due) {
             if (call.stage == Stage.COMMITTED && holds(view, call)) {
-                action.accept(call);
+                inView.add(call);
             } else if (call.stage == Stage.COMMITTED) {
-                inDoubt.add(call);
+                awaitCommit(call);
             }
         }
-        inDoubt.forEach(this::awaitCommit);
+        return inView;
     }
 
     List<Call> changedIn(View view) {
