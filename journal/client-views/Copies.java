@@ -53,7 +53,7 @@ public class Copies {
             List<Change> changes = decode(encoded);
             TreeEditor<byte[]> editor = latest.edit();
             var prefetch = new Prefetch<byte[]>(object -> object);
-            changes.forEach(change -> prefetch.add(editor, change.key()));
+            changes.forEach(change -> prefetch.add(editor, change.key(), true));
             prefetch.finish();
             changes.forEach(change -> editor.update(change.key(), change::applyTo));
             latest = editor.freeze();
@@ -115,7 +115,7 @@ public class Copies {
             List<Change> changes = decode(encoded);
             TreeEditor<Handle> editor = latest.edit();
             var prefetch = new Prefetch<Handle>(handle -> Fields.NONE);
-            changes.forEach(change -> prefetch.add(editor, change.key()));
+            changes.forEach(change -> prefetch.add(editor, change.key(), true));
             prefetch.finish();
             for (Change change : changes) {
                 editor.update(change.key(), old -> store(change.applyTo(old == null ? null : old.read())));
@@ -145,7 +145,7 @@ public class Copies {
         public void apply(Slice encoded) {
             List<Change> changes = decode(encoded);
             var prefetch = new Prefetch<Handle>(handle -> Fields.NONE);
-            changes.forEach(change -> prefetch.add(latest, change.key()));
+            changes.forEach(change -> prefetch.add(latest, change.key(), true));
             prefetch.finish();
             for (Change change : changes) {
                 Handle handle = latest.get(change.key());

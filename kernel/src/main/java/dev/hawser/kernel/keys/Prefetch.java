@@ -23,6 +23,7 @@ public final class Prefetch<V> {
     /** Where each walk stands: on a node, and in the end on a value. Storing into a typed array would load the object. */
     private final Object[] places = new Object[WIDTH];
 
+    private final boolean[] wantsBytes = new boolean[WIDTH];
     private int count;
 
     /** Java has no prefetch instruction. The loads are real, and this sum keeps the compiler from dropping them. */
@@ -34,7 +35,9 @@ public final class Prefetch<V> {
         this.bytesOf = bytesOf;
     }
 
-    public void add(OrderedMap<V> map, Key key) {
+    /** Adds a look-up, and says whether its user will read the value's bytes too. */
+    public void add(OrderedMap<V> map, Key key, boolean withBytes) {
+        wantsBytes[count] = withBytes;
         keys[count] = key.bytes();
         places[count] = map.root();
         if (++count == WIDTH) {
@@ -89,6 +92,7 @@ public final class Prefetch<V> {
             Node leaf = (Node) places[i];
             int index = PackedKeys.search(leaf.keys, 0, keys[i]);
             if (index >= 0) {
+                wantsBytes[found] = wantsBytes[i];
                 places[found++] = leaf.slots[index];
             }
         }
@@ -97,7 +101,7 @@ public final class Prefetch<V> {
         }
         int sum = 0;
         for (int i = 0; i < found; i++) {
-            sum += touch((byte[]) places[i]);
+            sum += wantsBytes[i] ? touch((byte[]) places[i]) : 0;
         }
         loaded += sum;
     }

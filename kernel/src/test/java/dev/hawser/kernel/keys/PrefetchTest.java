@@ -19,7 +19,7 @@ class PrefetchTest {
 
         for (int number = 0; number < 6_000; number += 100) {
             for (Tree<String> tree : trees) {
-                prefetch.add(tree, Key.of("key " + number));
+                prefetch.add(tree, Key.of("key " + number), true);
                 if (number < tree.size()) {
                     present.add(number + " of " + tree.size());
                 }

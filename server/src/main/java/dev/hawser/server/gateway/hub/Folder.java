@@ -71,7 +71,8 @@ final class Folder {
             ShareObjects objects = share.objects();
             List<TimedChange> slice = readSlice();
             var prefetch = new Prefetch<>(Stored::object);
-            slice.forEach(next -> prefetch.add(objects.objects(), next.change().key()));
+            slice.forEach(next ->
+                    prefetch.add(objects.objects(), next.change().key(), !(next.change() instanceof Change.Put)));
             prefetch.finish();
             slice.forEach(next -> objects.apply(next.change(), next.time()));
             if (changes.hasMore() || log.hasMore()) {

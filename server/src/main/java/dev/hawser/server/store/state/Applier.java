@@ -66,6 +66,7 @@ public final class Applier {
             applier.prefetch(commands);
             commands.forEach(command -> votes.add(applier.apply(command)));
         }
+        state.closed = null;
         var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray());
         long lowestBefore = applier.closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
@@ -73,18 +74,33 @@ public final class Applier {
         return new Result(votes, step);
     }
 
-    /** What an attempt writes it has mostly read, so its reads stand for all that it will touch. */
     private void prefetch(List<Command> commands) {
         var prefetch = new Prefetch<>(Stored::object);
         for (Command command : commands) {
             if (command instanceof Command.Validate validate) {
-                for (Part part : validate.attempt().parts()) {
-                    OrderedMap<Stored> objects = state.share(part.share()).objects();
-                    part.reads().forEach(read -> prefetch.add(objects, read.from()));
+                prefetch(prefetch, validate.attempt(), !validate.leavesMarks());
+            } else if (command instanceof Command.Commit commit) {
+                Prepared prepared = state.undecided.get(commit.attempt());
+                if (prepared != null) {
+                    prefetch(prefetch, prepared.attempt(), true);
                 }
             }
         }
         prefetch.finish();
+    }
+
+    /** What an attempt writes it has mostly read, so its reads stand for all that it will touch. */
+    private void prefetch(Prefetch<Stored> prefetch, Attempt attempt, boolean writesNow) {
+        for (Part part : attempt.parts()) {
+            boolean merges = false;
+            for (int i = 0; writesNow && i < part.writes().size(); i++) {
+                merges |= !(part.writes().get(i) instanceof Change.Put);
+            }
+            OrderedMap<Stored> objects = state.share(part.share()).objects();
+            for (int i = 0; i < part.reads().size(); i++) {
+                prefetch.add(objects, part.reads().get(i).from(), merges);
+            }
+        }
     }
 
     private @Nullable Vote apply(Command command) {

@@ -64,6 +64,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
 
     /** Adds one chunk to a state that started empty. */
     public static void load(GroupState state, byte[] chunk) {
+        state.closed = null;
         var in = new ByteReader(chunk);
         switch (in.readEnum(Kind.values())) {
             case HEADER -> {

@@ -32,6 +32,10 @@ public final class GroupState {
     long last;
     int highestPartner;
 
+    /** Worked out once after each batch, as that looks at every undecided attempt. */
+    @Nullable
+    ClosedTimes closed;
+
     /** Makes an empty state that takes only ids born after the time, as older ones may have been resolved without it. */
     public GroupState(long bornAfter) {
         this.bornAfter = bornAfter;
@@ -49,7 +53,10 @@ public final class GroupState {
 
     /** Returns the time for each share at or below which nothing more will enter its log. */
     public ClosedTimes closed() {
-        return ClosedTimes.of(last, undecided.holdsBelow(last));
+        if (closed == null) {
+            closed = ClosedTimes.of(last, undecided.holdsBelow(last));
+        }
+        return closed;
     }
 
     /** Returns the time up to which every proposal of this group, past or future, has been decided. */
