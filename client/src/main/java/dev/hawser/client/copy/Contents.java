@@ -48,8 +48,9 @@ public final class Contents {
         if (now.tail == null) {
             return Objects.requireNonNull(now.pages);
         }
-        now.tail.scanned = true;
         Pages pages = now.tail.fold(now.length);
+// Only now, so that the editor can go on from these pages, and need not make them too.
+now.tail.scanned = true;
         form = new Form(pages, null, 0);
         return pages;
     }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,11 @@ final class Tail {
 
     /** Set by readers that needed the objects in order, and had to fold for themselves. */
     volatile boolean scanned;
+
+private volatile @Nullable Folded folded;
+
+/** The pages are held weakly, so that an old snapshot does not pin a later copy as well as its own. */
+private record Folded(WeakReference<Pages> pages, int length) {}
 
     Tail(Pages base, int capacityBytes) {
         this.base = base;
@@ -143,9 +149,15 @@ final class Tail {
         return newest(KeyHash.of(key)) > since;
     }
 
-    /** Returns the objects as they were at the length. */
+    /** Returns the objects as they were at the length. It goes on from the last fold, by any thread, if it can. */
     Pages fold(int through) {
-        return base.with(new SortedChanges(new Slice(changes, 0, through), LINK_BYTES));
+        Folded last = folded;
+Pages start = last == null || last.length > through ? null : last.pages.get();
+int from = last == null || start == null ? 0 : last.length;
+var rest = new SortedChanges(new Slice(changes, from, through - from), LINK_BYTES);
+Pages pages = (start == null ? base : start).with(rest);
+folded = new Folded(new WeakReference<>(pages), through);
+return pages;
     }
 
     private void link(ChangeCursor change, int hash, int place) {
