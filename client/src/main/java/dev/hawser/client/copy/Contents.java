@@ -49,8 +49,8 @@ public final class Contents {
             return Objects.requireNonNull(now.pages);
         }
         Pages pages = now.tail.fold(now.length);
-// Only now, so that the editor can go on from these pages, and need not make them too.
-now.tail.scanned = true;
+        // Only now, so that the editor can go on from these pages, and need not make them too.
+        now.tail.scanned = true;
         form = new Form(pages, null, 0);
         return pages;
     }

@@ -47,10 +47,10 @@ final class Tail {
     /** Set by readers that needed the objects in order, and had to fold for themselves. */
     volatile boolean scanned;
 
-private volatile @Nullable Folded folded;
+    private volatile @Nullable Folded folded;
 
-/** The pages are held weakly, so that an old snapshot does not pin a later copy as well as its own. */
-private record Folded(WeakReference<Pages> pages, int length) {}
+    /** The pages are held weakly, so that an old snapshot does not pin a later copy as well as its own. */
+    private record Folded(WeakReference<Pages> pages, int length) {}
 
     Tail(Pages base, int capacityBytes) {
         this.base = base;
@@ -152,12 +152,12 @@ private record Folded(WeakReference<Pages> pages, int length) {}
     /** Returns the objects as they were at the length. It goes on from the last fold, by any thread, if it can. */
     Pages fold(int through) {
         Folded last = folded;
-Pages start = last == null || last.length > through ? null : last.pages.get();
-int from = last == null || start == null ? 0 : last.length;
-var rest = new SortedChanges(new Slice(changes, from, through - from), LINK_BYTES);
-Pages pages = (start == null ? base : start).with(rest);
-folded = new Folded(new WeakReference<>(pages), through);
-return pages;
+        Pages start = last == null || last.length > through ? null : last.pages.get();
+        int from = last == null || start == null ? 0 : last.length;
+        var rest = new SortedChanges(new Slice(changes, from, through - from), LINK_BYTES);
+        Pages pages = (start == null ? base : start).with(rest);
+        folded = new Folded(new WeakReference<>(pages), through);
+        return pages;
     }
 
     private void link(ChangeCursor change, int hash, int place) {

@@ -4,12 +4,11 @@ package dev.hawser.server.store.ledger;
  * Rules out most new ids of a busy origin without decoding its verdicts. Such a process runs bodies on several threads,
  * and runs some again, so its births arrive a little out of order.
  *
- * <p>It is a Bloom filter with one hash, in two generations. Replicas need not agree on it, and no checkpoint has it.
+ * <p>It is a Bloom filter with two bits in one word, in two generations. Replicas need not agree on it, and no checkpoint has it.
  */
 final class RecentBirths {
-    private static final int WORDS = 128;
-    private static final int BIRTHS_PER_GENERATION = 384;
-    private static final int BIT_SHIFT = Long.SIZE - Integer.numberOfTrailingZeros(WORDS * Long.SIZE);
+    private static final int WORDS = 256;
+    private static final int BIRTHS_PER_GENERATION = 1_024;
 
     private long[] newer = new long[WORDS];
     private long[] older = new long[WORDS];
@@ -35,18 +34,27 @@ final class RecentBirths {
             highestForgotten = highestBeforeNewer;
             highestBeforeNewer = highest;
         }
-        int bit = bitOf(birth);
-        newer[bit / Long.SIZE] |= 1L << bit;
+        long hash = hashOf(birth);
+        newer[wordOf(hash)] |= bitsOf(hash);
         highest = Math.max(highest, birth);
     }
 
     /** Tells whether the birth has surely never been added. */
     boolean rulesOut(long birth) {
-        int bit = bitOf(birth);
-        return birth > highestForgotten && ((newer[bit / Long.SIZE] | older[bit / Long.SIZE]) & (1L << bit)) == 0;
+        long hash = hashOf(birth);
+        long bits = bitsOf(hash);
+        return birth > highestForgotten && (newer[wordOf(hash)] & bits) != bits && (older[wordOf(hash)] & bits) != bits;
     }
 
-    private static int bitOf(long birth) {
-        return (int) ((birth * 0x9E3779B97F4A7C15L) >>> BIT_SHIFT);
+    private static long hashOf(long birth) {
+        return birth * 0x9E3779B97F4A7C15L;
+    }
+
+    private static int wordOf(long hash) {
+        return (int) (hash >>> 56) % WORDS;
+    }
+
+    private static long bitsOf(long hash) {
+        return (1L << (hash >>> 50)) | (1L << (hash >>> 44));
     }
 }

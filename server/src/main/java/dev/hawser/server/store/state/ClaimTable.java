@@ -47,9 +47,7 @@ public final class ClaimTable<H> {
         boolean hasRanges = false;
         for (Claim claim : claims) {
             if (claim.span() instanceof Key key) {
-                addOnce(
-                        ofShare(claim).keys.computeIfAbsent(key, unused -> new ArrayList<>(2)),
-                        new Held<>(claim, holder));
+                addOnce(ofShare(claim).peersOn(key), new Held<>(claim, holder));
             } else {
                 hasRanges = true;
             }
@@ -85,8 +83,10 @@ public final class ClaimTable<H> {
                 continue;
             }
             if (claim.span() instanceof Key key) {
-                share.keys.computeIfPresent(
-                        key, (unused, peers) -> without(peers, holder).isEmpty() ? null : peers);
+                List<Held<H>> peers = share.keys.get(key);
+                if (peers != null && without(peers, holder).isEmpty()) {
+                    share.forget(key);
+                }
             } else {
                 without(share.ranges, holder);
             }
@@ -171,7 +171,9 @@ public final class ClaimTable<H> {
         while (to < peers.size() && peers.get(to).holder().equals(holder)) {
             to++;
         }
-        peers.subList(from, to).clear();
+        while (to > from) {
+            peers.remove(--to);
+        }
         return peers;
     }
 
@@ -190,12 +192,33 @@ public final class ClaimTable<H> {
     }
 
     private static final class OfShare<H> {
-        final NavigableMap<Key, List<Held<H>>> keys = new TreeMap<>();
+        final Map<Key, List<Held<H>>> keys = new HashMap<>();
         final List<HeldRanges<H>> ranges = new ArrayList<>();
+
+        /** The same in order, from when a range is first asked about. Most shares never see one. */
+        private @Nullable NavigableMap<Key, List<Held<H>>> ordered;
+
+        List<Held<H>> peersOn(Key key) {
+            List<Held<H>> peers = keys.computeIfAbsent(key, unused -> new ArrayList<>(2));
+            if (ordered != null) {
+                ordered.put(key, peers);
+            }
+            return peers;
+        }
+
+        void forget(Key key) {
+            keys.remove(key);
+            if (ordered != null) {
+                ordered.remove(key);
+            }
+        }
 
         Collection<List<Held<H>>> keysWithin(Span span) {
             if (span instanceof KeyRange range) {
-                return keys.subMap(range.from(), range.to()).values();
+                if (ordered == null) {
+                    ordered = new TreeMap<>(keys);
+                }
+                return ordered.subMap(range.from(), range.to()).values();
             }
             List<Held<H>> peers = keys.get(span.from());
             return peers == null ? List.of() : List.of(peers);
