@@ -53,7 +53,7 @@ final class Narrator implements Audience {
         out.println();
         String verdict = report.isClean() ? "PASSED" : "FAILED";
         summary.fill(": " + String.format(Locale.ROOT, "%,d", commits) + " commits and {violations} violations."
-                        + " With a leader killed, the longest stall was {longestStallMs} ms.")
+                        + " The longest stall, failover included, was {longestStallMs} ms.")
                 .ifPresent(details -> out.println(verdict + details));
         out.flush();
     }
