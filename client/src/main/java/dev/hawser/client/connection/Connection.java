@@ -27,9 +27,9 @@ public final class Connection {
     private final Lookout lookout;
     private final Alarm redial;
     private final Troubles troubles;
+
     private @Nullable Timer ticker;
     private @Nullable Session session;
-    private @Nullable Move move;
     private long cluster;
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
@@ -144,7 +144,6 @@ public final class Connection {
     public void close(Problem why) {
         troubles.onClosed(why);
         redial.cancel();
-        endMove();
         lookout.onSessionEnded();
         if (ticker != null) {
             ticker.cancel();
@@ -170,7 +169,6 @@ public final class Connection {
     }
 
     private void tick() {
-
         tokens.refreshIfDue();
         if (health.tickAndWasPaused()) {
             itinerary.onWoken();
@@ -187,9 +185,7 @@ public final class Connection {
         current.renew(tokens.current());
         probe();
         lookout.onProbed(current);
-        if (move != null) {
-            move.tick();
-        }
+        current.tickMove();
         if (itinerary.tickAndShouldLeave(current.ageTicks(), health.reachesAllShares())) {
             abandon(current, "it cannot reach some of the open shares");
         }
@@ -246,21 +242,12 @@ public final class Connection {
     }
 
     private void beginMove(Session closing) {
-        endMove();
-        move = new Move(
+        closing.begin(new Move(
                 dialer,
                 itinerary.allBut(closing.address),
                 () -> listener.helloAhead(cluster, tokens.current()),
                 address -> moveAtOnce(closing, address, "it is about to stop"),
-                () -> send(new ToGateway.Leave()));
-        move.tryNext();
-    }
-
-    private void endMove() {
-        if (move != null) {
-            move.cancel();
-            move = null;
-        }
+                () -> send(new ToGateway.Leave())));
     }
 
     private void onGoodbye(Session from, Problem problem) {
@@ -287,7 +274,6 @@ public final class Connection {
     private void abandon(Session lost, Problem problem) {
         troubles.onLost(lost, itinerary.isGiven(lost.address), problem, loop.nowMicros());
         lost.close();
-        endMove();
         lookout.onSessionEnded();
         session = null;
         tokens.refresh();

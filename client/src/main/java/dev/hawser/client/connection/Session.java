@@ -6,6 +6,7 @@ import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One link to one gateway, and the judgement of whether it still works.
@@ -26,6 +27,7 @@ final class Session implements Link.Listener {
     private final Outbox outbox;
     private final int welcomePatienceTicks;
     private String token;
+    private @Nullable Move move;
     private boolean welcomed;
     private boolean closed;
     private int ageTicks;
@@ -86,9 +88,30 @@ final class Session implements Link.Listener {
         return ++silentTicks >= (welcomed ? DEAD_LINK_TICKS + uploadTicks : welcomePatienceTicks);
     }
 
+    /** Starts the search for this session's successor, which ends with the session. */
+    void begin(Move next) {
+        endMove();
+        move = next;
+        next.tryNext();
+    }
+
+    void tickMove() {
+        if (move != null) {
+            move.tick();
+        }
+    }
+
     void close() {
         closed = true;
         link.close();
+        endMove();
+    }
+
+    private void endMove() {
+        if (move != null) {
+            move.cancel();
+            move = null;
+        }
     }
 
     @Override
