@@ -87,3 +87,15 @@ Not bounded: the time of one pass over a very long list. Range reads were not ei
 | `InterruptedCommitTest`, `Sighting` | As strict: the old cases run with relays lost, and held messages include relays and detours |
 | `EndlessDeletesTest` | Its first two versions were not kept. As it stands, a disk that never shrinks would gain 200 MB against a slack of 80 |
 | The audit's `Watchers` took a commit for parked only if it was told over a second late | The old one was wrong: a group that votes on its return makes the gap as small as a microsecond. A smaller gap now passes only if the commit was sent over a second before, and a view showed a doubt meanwhile in a share that it writes. The record does not say whose doubt that was |
+| `NeighbouringTurnsTest`'s bound on the wait | True, but it caught none of five planted faults. It now checks the order of grants too ([passing-turns](passing-turns.md#what-shows-that-nobody-starves)) |
+
+## What a read of the rest found
+
+Each was found by reading, not by a run, and has a test that fails without its fix.
+
+| Where | What could happen | Why nothing had shown it |
+|---|---|---|
+| `CheckpointFolder` | A replica that fetched a checkpoint while writing its own lost its place in the queue for the next, and wrote no more | The storm's checkpoints are written in one step |
+| `Validator` | A put and a patch, or two patches, in one attempt took an object past 1 MB | Each patch was checked alone. The check is now the rehearsal's, which also bounds its cost |
+| `Queues` | A ticket kept all who had come and gone behind it, claims and all, for as long as it waited | Honest queues are short-lived |
+| `Sockets` | With no file descriptor left, a failed dial was reported on a thread of Netty's, and a roll call threw on the server's loop | No test ran out of descriptors |
