@@ -2,6 +2,7 @@ package dev.hawser.cli.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -94,7 +95,7 @@ class FormatsTest {
                         "server.directory.group.Request",
                         "server.store.state.Command",
                         "replication.checkpoint.CheckpointHeader")
-                .bytes(List.of(Batch.header(300, 200).toArray()))
+                .bytes(List.of(Batch.header(300, 200, new ByteWriter()).toArray()))
                 .bytes(feedAndCheckpointOfAGroup());
     }
 
