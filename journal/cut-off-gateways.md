@@ -38,5 +38,7 @@ a group that nobody reaches is refused after 2 s as before.
 - **The third server's control loop does the copying.** It is idle otherwise, and its queue is bounded like any mailbox's.
 
 `PartialCutTest` cuts the only gateway from a leader, and two leaders from each other, both ways and each way. One seed in ten ends with such a cut, during which every commit must succeed.
+In the one seed that we traced, a one-way cut held new commits up for 1.3 s, and the one that was under way for 2.2 s. That seed also showed a mistake in the first version of the test: it sent a fifth commit
+into a session whose limit had been drawn as four, and took the refusal for a failure. It now waits while the session is full, and is otherwise the same. `CutOffTest` makes the cut between real processes.
 
 **What remains.** If the servers split in two, and each side has the majority of some group, no server connects them. Each side takes the other's groups for down.

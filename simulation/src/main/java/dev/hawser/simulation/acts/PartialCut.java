@@ -50,6 +50,12 @@ public final class PartialCut {
         Runnable mend = cluster.network().sever(gateway::equals, store::equals, direction);
         List<Job> jobs = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
+            // Beyond the session's limit, which may be tiny here, a refusal is what is promised.
+            int limit = cluster.shape().gateway().commitsPerSession();
+            cluster.await(
+                    () -> jobs.stream().filter(Job::isInFlight).count() < limit,
+                    Stage.RECOVERY_MICROS,
+                    () -> "some commit of " + client + " ends during a partial cut");
             Plan plan = Plan.appending(
                     stage.shares().stream().map(stage.audit().lists()::fresh).toList());
             jobs.add(stage.audit().start(client, plan, TransactionOptions.DEFAULT));

@@ -18,6 +18,7 @@ import dev.hawser.torture.faults.Proxy;
 import dev.hawser.torture.referee.Waits;
 import dev.hawser.torture.rig.Rig;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -98,6 +99,19 @@ class CutOffTest {
 
         RIG.wiretap().heal();
         assertCraneCatchesUp();
+    }
+
+    @Test
+    void gatewayThatIsCutFromOneLeaderGoesRoundAndRefusesNothing() {
+        int leader = RIG.leaderOf(1) != CRANES_GATEWAY ? RIG.leaderOf(1) : RIG.leaderOf(2);
+        List<Integer> ends = List.of(CRANES_GATEWAY, leader);
+
+        RIG.wiretap()
+                .loseOnly(message -> ends.contains(message.fromServer())
+                        && ends.contains(message.to().server()));
+
+        assertThat(await(crane.runAsync(tallies::raise))).isInstanceOf(Outcome.Committed.class);
+        eventually("the crane sees its commit", () -> crane.read(tallies::read).equals(tallies.all(1)));
     }
 
     private void assertCraneIsStaleAndKnowsIt() {

@@ -76,11 +76,13 @@ final class Sieve extends InputStream {
         if (decoder == null) {
             return passes.test(new Sighting(fromServer, to, null)) ? body : null;
         }
-        // A parcel is its sender's time, and then any number of messages.
+        // A parcel is its sender's time, and then any number of messages. One that was passed on starts with an id.
         var in = new ByteReader(body);
         var kept = new ByteArrayOutputStream();
-        in.skip(Long.BYTES);
-        kept.write(body, 0, Long.BYTES);
+        if (in.readLong() < 0) {
+            in.skip(Long.BYTES);
+        }
+        kept.write(body, 0, in.position());
         while (in.hasMore()) {
             int start = in.position();
             if (passes.test(new Sighting(fromServer, to, decoder.apply(in)))) {
