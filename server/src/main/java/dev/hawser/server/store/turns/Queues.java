@@ -43,6 +43,34 @@ final class Queues {
     }
 
     void leave(Ticket ticket) {
+        if (ticket.stage != Ticket.Stage.RACING) {
+            vacate(ticket);
+        }
+        ticket.stage = Ticket.Stage.LEFT;
+    }
+
+    /** Lets those behind a granted ticket move up, although its turn is not over. */
+    void startRace(Ticket ticket) {
+        vacate(ticket);
+        ticket.stage = Ticket.Stage.RACING;
+    }
+
+    /** Returns the granted tickets that read what the given one writes. */
+    Set<Ticket> grantedReadersOf(Ticket writer) {
+        Set<Ticket> readers = new LinkedHashSet<>();
+        for (Claim claim : writer.claims()) {
+            if (claim.mode() != Claim.Mode.READ) {
+                grantedClaims.forEachOverlapping(claim, held -> {
+                    if (held.claim().mode() == Claim.Mode.READ) {
+                        readers.add(ticketOf(held));
+                    }
+                });
+            }
+        }
+        return readers;
+    }
+
+    private void vacate(Ticket ticket) {
         allClaims.remove(ticket.claims(), ticket.seniority);
         moveTo(Ticket.Stage.LEFT, ticket);
         if (ticket.ahead != null) {

@@ -18,10 +18,14 @@ final class Ticket {
         /** It waits only for attempts to be decided. */
         AT_FRONT,
         GRANTED,
+        /** It was granted and has given up its place, but its holder may still come first. See {@link Races}. */
+        RACING,
         LEFT
     }
 
     private static final Comparator<Ticket> BY_SENIORITY = Comparator.comparing(ticket -> ticket.seniority);
+
+    static final long NEVER = Long.MAX_VALUE;
 
     final ToGroup.QueueForTurn request;
     final Seniority seniority;
@@ -40,6 +44,7 @@ final class Ticket {
     Mailbox lane;
     long renewedAtMicros;
     long grantedAtMicros;
+    long lateAtMicros = NEVER;
     long endsAtMicros;
 
     Ticket(ToGroup.QueueForTurn request, Mailbox lane, long nowMicros) {
@@ -53,6 +58,20 @@ final class Ticket {
     /** Tells whether its process is about to give up. One that nobody was ahead of has its turn however late it asked. */
     boolean hasWaitedTooLong(long nowMicros) {
         return hasBeenBehind && nowMicros - queuedAtMicros > request.patienceMicros();
+    }
+
+    /** Tells whether a ticket waits behind this one, and another behind that. */
+    boolean leadsQueue() {
+        for (Ticket next : behind) {
+            if (next.stage == Stage.BEHIND && !next.behind.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasBeenGranted() {
+        return stage == Stage.GRANTED || stage == Stage.RACING;
     }
 
     List<Claim> claims() {

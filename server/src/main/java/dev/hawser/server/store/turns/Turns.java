@@ -15,7 +15,6 @@ import dev.hawser.server.store.state.Obstacle;
 import dev.hawser.server.store.state.Prepared;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +57,15 @@ public final class Turns {
     private final Host host;
     private final Map<TxId, Ticket> tickets = new LinkedHashMap<>();
     private final Leases leases = new Leases();
+    private final Races races = new Races();
     private final Queues queues;
+    private final Threats threats;
 
     public Turns(GroupState state, Host host) {
         this.state = state;
         this.host = host;
         queues = new Queues(id -> Objects.requireNonNull(tickets.get(id)), host::onLongQueue);
+        threats = new Threats(queues, host::admitted);
     }
 
     /** Takes a request, or the repeat of one, and tells whether it is new. */
@@ -93,14 +95,17 @@ public final class Turns {
         }
         tickets.remove(id);
         leases.end(ticket, host.nowMicros());
+        races.onEnded(ticket, host.nowMicros());
         queues.leave(ticket);
     }
 
+    /** Ends the turns whose leases have run out, and lets the next ones race those that are merely late. */
     public void endOverdue() {
         long now = host.nowMicros();
         for (Ticket late = leases.overdue(now); late != null; late = leases.overdue(now)) {
             leave(late.request.id(), Integer.MAX_VALUE);
         }
+        races.takeLate(now).forEach(queues::startRace);
     }
 
     /** Ends the id's turn because its attempt has been admitted, whose place in the log protects it as the turn did. */
@@ -108,6 +113,10 @@ public final class Turns {
         Ticket ticket = tickets.get(id);
         if (ticket == null) {
             return;
+        }
+        if (ticket.stage == Ticket.Stage.RACING) {
+            // It has won, so the queue need not wait for the attempt of the one that it raced.
+            queues.grantedReadersOf(ticket).forEach(queues::startRace);
         }
         leave(id, Integer.MAX_VALUE);
         for (Ticket next : ticket.behind) {
@@ -137,26 +146,11 @@ public final class Turns {
         return ticket != null && !ticket.behind.isEmpty();
     }
 
-    /** Returns the older turn that the attempt must give way to, or null. */
+    /** Returns what the attempt must give way to, or null: an older turn, or the winner of its race. */
     public @Nullable Obstacle holdOff(Attempt attempt, boolean leavesMarks) {
         Ticket own = tickets.get(attempt.id());
-        ClaimTable<Seniority> rivals =
-                own != null && own.stage == Ticket.Stage.GRANTED ? queues.grantedClaims : queues.allClaims;
-        var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
-        Obstacle spoiled = null;
-        boolean doomed = false;
-        for (Claim claim : Claim.of(attempt)) {
-            if (spoiled == null && (leavesMarks || claim.mode() != Claim.Mode.READ)) {
-                ClaimTable.Held<Seniority> older =
-                        rivals.findLastBefore(seniority, claim, turn -> spoils(claim, leavesMarks, turn));
-                spoiled = older == null ? null : Obstacle.passing(claim.share(), older.keySharedWith(claim));
-            }
-            if (!doomed && claim.mode() == Claim.Mode.READ) {
-                doomed = rivals.findLastBefore(seniority, claim, turn -> turn.mode() != Claim.Mode.READ) != null;
-            }
-        }
-        // If an older transaction is going to overwrite what this one read, waiting for it is useless.
-        return spoiled != null && doomed ? new Obstacle(spoiled.denial(), false) : spoiled;
+        Obstacle winner = own != null && own.stage == Ticket.Stage.RACING ? threats.admittedWriteTo(attempt) : null;
+        return winner != null ? winner : threats.olderTurn(attempt, own, leavesMarks);
     }
 
     /** Grants the turns that have come. */
@@ -165,12 +159,12 @@ public final class Turns {
             return;
         }
         dropImpatient();
-        Set<Seniority> threatened = threatened();
+        Set<Seniority> threatened = threats.threatenedAtFront();
         for (Ticket ticket : List.copyOf(queues.atFront)) {
-
             if (!threatened.contains(ticket.seniority) && isClear(ticket) && queues.tryGrant(ticket)) {
                 ticket.grantedAtMicros = host.nowMicros();
                 leases.start(ticket);
+                races.onGranted(ticket);
                 sendGrant(ticket);
             }
         }
@@ -199,7 +193,7 @@ public final class Turns {
     private void renew(Ticket ticket, Mailbox lane) {
         ticket.lane = lane;
         ticket.renewedAtMicros = host.nowMicros();
-        if (ticket.stage == Ticket.Stage.GRANTED) {
+        if (ticket.hasBeenGranted()) {
             sendGrant(ticket);
         }
     }
@@ -221,36 +215,6 @@ public final class Turns {
             }
         }
         return true;
-    }
-
-    /** Finds the tickets at the front that an attempt on its way into the log could spoil. */
-    private Set<Seniority> threatened() {
-        Set<Seniority> threatened = new HashSet<>();
-        for (Command.Validate admitted : host.admitted()) {
-            if (!queues.frontClaims.concerns(admitted.attempt())) {
-                continue;
-            }
-            boolean leavesMarks = admitted.leavesMarks();
-            for (Claim claim : Claim.of(admitted.attempt())) {
-                queues.frontClaims.forEachOverlapping(claim, held -> {
-                    if (spoils(claim, leavesMarks, held.claim())) {
-                        threatened.add(held.holder());
-                    }
-                });
-            }
-        }
-        return threatened;
-    }
-
-    /**
-     * Tells whether an attempt's claim could make a turn's holder lose. Without marks, only a write of what the holder
-     * reads can. Holding off more would turn writers that never conflict into losers, who would then hold off the next.
-     */
-    private static boolean spoils(Claim attempt, boolean leavesMarks, Claim turn) {
-        if (leavesMarks) {
-            return attempt.mode().conflictsWith(turn.mode());
-        }
-        return turn.mode() == Claim.Mode.READ && attempt.mode() != Claim.Mode.READ;
     }
 
     private void sendGrant(Ticket ticket) {

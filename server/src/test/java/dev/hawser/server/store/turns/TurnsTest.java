@@ -187,6 +187,67 @@ class TurnsTest {
         assertThat(granted).containsExactly(holder.id(), patient.id());
     }
 
+    @Test
+    void aLateHolderAtTheHeadOfAQueueIsRacedByTheNext() {
+        List<Attempt> queue = queueWithHistory();
+
+        passTime(LEASE_MICROS / 4 - 1);
+        assertThat(granted).endsWith(queue.get(0).id());
+
+        passTime(1);
+        assertThat(granted).endsWith(queue.get(0).id(), queue.get(1).id());
+    }
+
+    @Test
+    void whenTheLateHolderWinsTheQueueDoesNotWaitForTheLoser() {
+        List<Attempt> queue = queueWithHistory();
+        passTime(LEASE_MICROS / 4);
+
+        assertThat(turns.holdOff(queue.get(0), false)).isNull();
+        turns.handOn(queue.get(0).id());
+        turns.grantReady();
+
+        assertThat(granted).endsWith(queue.get(1).id(), queue.get(2).id());
+    }
+
+    @Test
+    void theLoserOfARaceIsKeptOutOfTheLogWhileTheWinnerIsOnItsWay() {
+        List<Attempt> queue = queueWithHistory();
+        passTime(LEASE_MICROS / 4);
+
+        turns.handOn(queue.get(1).id());
+        admitted.add(new Command.Validate(List.of(1), queue.get(1), true));
+
+        assertThat(turns.holdOff(queue.get(0), false)).isNotNull();
+    }
+
+    @Test
+    void racesStopWhenTheyWouldWasteOverASixthOfTheRuns() {
+        queueWithHistory();
+        granted.clear();
+
+        for (int i = 0; i < 3; i++) {
+            passTime(LEASE_MICROS / 4);
+        }
+
+        assertThat(granted).as("nine turns have earned one race").hasSize(1);
+    }
+
+    /** Serves eight quick turns, and returns those who still queue. The first has just been granted. */
+    private List<Attempt> queueWithHistory() {
+        List<Attempt> queue = new ArrayList<>();
+        for (int i = 0; i < 16; i++) {
+            queue.add(increment());
+            queue(queue.get(i));
+        }
+        for (int i = 0; i < 8; i++) {
+            passTime(1_000);
+            turns.handOn(queue.remove(0).id());
+            turns.grantReady();
+        }
+        return queue;
+    }
+
     private void passTime(long micros) {
         now += micros;
         turns.endOverdue();

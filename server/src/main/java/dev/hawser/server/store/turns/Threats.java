@@ -1,0 +1,95 @@
+package dev.hawser.server.store.turns;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.server.store.state.ClaimTable;
+import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.Obstacle;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds where attempts and turns would make each other lose. */
+final class Threats {
+    private final Queues queues;
+    private final Supplier<Iterable<Command.Validate>> admittedAttempts;
+
+    Threats(Queues queues, Supplier<Iterable<Command.Validate>> admittedAttempts) {
+        this.queues = queues;
+        this.admittedAttempts = admittedAttempts;
+    }
+
+    /** Returns the older turn that the attempt must give way to, or null. */
+    @Nullable
+    Obstacle olderTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
+
+        ClaimTable<Seniority> rivals = own != null && own.hasBeenGranted() ? queues.grantedClaims : queues.allClaims;
+        var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
+        Obstacle spoiled = null;
+        boolean doomed = false;
+        for (Claim claim : Claim.of(attempt)) {
+            if (spoiled == null && (leavesMarks || claim.mode() != Claim.Mode.READ)) {
+                ClaimTable.Held<Seniority> older =
+                        rivals.findLastBefore(seniority, claim, turn -> spoils(claim, leavesMarks, turn));
+                spoiled = older == null ? null : Obstacle.passing(claim.share(), older.keySharedWith(claim));
+            }
+            if (!doomed && claim.mode() == Claim.Mode.READ) {
+                doomed = rivals.findLastBefore(seniority, claim, turn -> turn.mode() != Claim.Mode.READ) != null;
+            }
+        }
+        // If an older transaction is going to overwrite what this one read, waiting for it is useless.
+        return spoiled != null && doomed ? new Obstacle(spoiled.denial(), false) : spoiled;
+    }
+
+    /** Finds an attempt on its way into the log that writes what this one read. Logging this one would only hold up the next. */
+    @Nullable
+    Obstacle admittedWriteTo(Attempt attempt) {
+        var own = new ClaimTable<Seniority>(Comparator.naturalOrder());
+        own.add(Claim.of(attempt), new Seniority(attempt.rank(), attempt.id()));
+        for (Command.Validate admitted : admittedAttempts.get()) {
+            if (!own.concerns(admitted.attempt())) {
+                continue;
+            }
+            for (Claim claim : Claim.of(admitted.attempt())) {
+                ClaimTable.Held<Seniority> read = own.find(claim, held -> spoils(claim, false, held.claim()));
+                if (read != null) {
+                    return Obstacle.lasting(Denial.Reason.BLOCKED, claim.share(), read.keySharedWith(claim));
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Finds the tickets at the front that an attempt on its way into the log could spoil. */
+    Set<Seniority> threatenedAtFront() {
+        Set<Seniority> threatened = new HashSet<>();
+        for (Command.Validate admitted : admittedAttempts.get()) {
+            if (!queues.frontClaims.concerns(admitted.attempt())) {
+                continue;
+            }
+            boolean leavesMarks = admitted.leavesMarks();
+            for (Claim claim : Claim.of(admitted.attempt())) {
+                queues.frontClaims.forEachOverlapping(claim, held -> {
+                    if (spoils(claim, leavesMarks, held.claim())) {
+                        threatened.add(held.holder());
+                    }
+                });
+            }
+        }
+        return threatened;
+    }
+
+    /**
+     * Tells whether an attempt's claim could make a turn's holder lose. Without marks, only a write of what the holder
+     * reads can. Holding off more would turn writers that never conflict into losers, who would then hold off the next.
+     */
+    private static boolean spoils(Claim attempt, boolean leavesMarks, Claim turn) {
+        if (leavesMarks) {
+            return attempt.mode().conflictsWith(turn.mode());
+        }
+        return turn.mode() == Claim.Mode.READ && attempt.mode() != Claim.Mode.READ;
+    }
+}
