@@ -20,6 +20,7 @@ public final class Outlet {
 
     private final Loop loop;
     private final Link link;
+    private final Drafts drafts;
     private final Counts counts;
     private final Runnable beforeFlush;
 
@@ -31,7 +32,8 @@ public final class Outlet {
     private boolean closed;
 
     /** Makes an outlet that runs the task before each flush, as the last chance to add to the packet. */
-    public Outlet(Loop loop, Link link, Counts counts, Runnable beforeFlush) {
+    public Outlet(Loop loop, Link link, Drafts drafts, Counts counts, Runnable beforeFlush) {
+        this.drafts = drafts;
         this.loop = loop;
         this.link = link;
         this.counts = counts;
@@ -40,7 +42,7 @@ public final class Outlet {
 
     public void send(ToProcess message) {
         if (!closed) {
-            ByteWriter out = writer(FIRST_BYTES);
+            ByteWriter out = writer();
             message.write(out);
             if (out.size() >= FULL_PACKET_BYTES) {
                 flush();
@@ -56,7 +58,7 @@ public final class Outlet {
 
     /** Says about how much is to be sent next, which spares the packet's growing. */
     public void expect(int bytes) {
-        writer(bytes).reserve(bytes);
+        writer().reserve(bytes);
     }
 
     /** Returns how much has been sent so far, the packet under way included. */
@@ -67,6 +69,7 @@ public final class Outlet {
     /** Adds the message to whatever is sent next, without causing a packet of its own. */
     public void sendWithNext(ToProcess message) {
         if (pending == null) {
+            // It may wait for a whole beat, so it gets none of the drafts, which can be large.
             pending = new ByteWriter(FIRST_BYTES);
         }
         message.write(pending);
@@ -82,9 +85,9 @@ public final class Outlet {
         }
     }
 
-    private ByteWriter writer(int expectedBytes) {
+    private ByteWriter writer() {
         if (pending == null) {
-            pending = new ByteWriter(expectedBytes);
+            pending = drafts.take();
         }
         flushSoon();
         return pending;
@@ -124,18 +127,21 @@ public final class Outlet {
     }
 
     private void flush() {
-        ByteWriter packet = pending;
+        if (pending == null) {
+            return;
+        }
+        byte[] packet = drafts.finish(pending);
         pending = null;
-        if (packet == null || packet.size() == 0) {
+        if (packet.length == 0) {
             return;
         }
         if (link.isCongested()) {
-            bytesWhileCongested += packet.size();
+            bytesWhileCongested += packet.length;
             if (bytesWhileCongested > MAX_BYTES_WHILE_CONGESTED) {
                 link.setReading(false);
             }
         }
-        handOver(packet.toArray());
+        handOver(packet);
     }
 
     private void handOver(byte[] packet) {

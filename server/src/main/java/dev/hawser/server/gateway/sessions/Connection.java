@@ -54,7 +54,8 @@ final class Connection implements Link.Listener {
         this.services = services;
         this.throttle = new Throttle(link);
         this.onClosed = onClosed;
-        this.outlet = new Outlet(services.routes().loop(), link, services.counts(), this::beforeFlush);
+        this.outlet =
+                new Outlet(services.routes().loop(), link, services.drafts(), services.counts(), this::beforeFlush);
     }
 
     long number() {

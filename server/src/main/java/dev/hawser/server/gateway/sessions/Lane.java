@@ -16,6 +16,7 @@ import dev.hawser.server.gateway.frames.Pacer;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Drafts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.peers.ClusterClock;
@@ -79,6 +80,7 @@ public final class Lane {
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, MAX_REQUEST_BYTES),
                 new Origins(loop),
+                new Drafts(),
                 counts);
     }
 

@@ -13,6 +13,7 @@ import dev.hawser.server.gateway.commits.Resolver;
 import dev.hawser.server.gateway.frames.Pacer;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Drafts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
@@ -31,6 +32,7 @@ record Services(
         Resolver resolver,
         Budget requests,
         Origins origins,
+        Drafts drafts,
         Counts counts) {
 
     /** Checks a token, and answers on the lane's loop. */
