@@ -25,3 +25,4 @@ finds its own number in every group sends such attempts. A later `resolve` fence
 identity, which could have written anything anyway. The groups' defences against that stay, and the simulation's `Forgery` keeps them exercised.
 
 `ReusedIdTest` has the stories. In every seed, `Rivalries` runs one id in up to three processes during the faults, and demands one whole commit at most, as each was told.
+With adoption taken out of the client, both of the first two seeds fail: in one two transactions commit under an id, and in the other a use is told that it has committed and is found nowhere.

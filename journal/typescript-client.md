@@ -48,6 +48,13 @@ These were reasoned, and only the first has a test.
 - A hidden page's timers run once a second, or once a minute. Messages still arrive, so an overdue probe is also sent on any message.
 - A WebSocket shows nothing of a packet until all of it has come, so the patience for silence grows with each failed session.
 
+## Overload and pauses
+
+The window, the backlog and the patience after a pause are the Java client's, rule for rule: a second set of rules would have given one kind of process more of an overloaded cluster than the other.
+Two things differ. A pause is a tick that is 1.5 s late, not 1 s, because a hidden page ticks once a second. And of the queues for contended keys, only the process's own line for a key has a backlog.
+
+`overload.test.ts` offers a scripted cluster two and a half times its capacity, in fake time, and demands over 95% of that capacity with under half a second of work at the cluster. No real cluster has been overloaded from TypeScript.
+
 ## The console has its own port
 
 `demo --serve` does not show the terminal demo's data. That is the benchmark's: 7,000 slots to a share, with random bytes for contents and

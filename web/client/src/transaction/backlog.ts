@@ -14,10 +14,11 @@ export class Backlog {
   #countedSinceMs = 0;
   #leftSince = 0;
 
-  /** A queue that is shorter than the least limit is never full. */
+  /** A queue is never full while it is shorter than the least limit, nor before it holds more work than is tolerated. */
   constructor(
     private readonly leastLimit: number,
     private readonly callsInProgress: () => number,
+    private readonly toleratedMs = 0,
   ) {}
 
   get isFull(): boolean {
@@ -46,9 +47,10 @@ export class Backlog {
 
   #review(nowMs: number): void {
     const served = (this.#leftSince * LONG_WAIT_MS) / (nowMs - this.#countedSinceMs);
+    const isOverlong = this.#length * LONG_WAIT_MS > served * this.toleratedMs;
     if (this.#length < served / 2) {
       this.#maxCalls = this.#maxLength = Infinity;
-    } else if (this.#maxLength !== Infinity || this.callsInProgress() > this.#maxCalls) {
+    } else if (this.#maxLength !== Infinity || (isOverlong && this.callsInProgress() > this.#maxCalls)) {
       this.#maxLength = Math.max(this.leastLimit, served);
     }
     this.#startCounting(nowMs);

@@ -3,6 +3,8 @@ import { type Load, MIN_SIZE, Window } from './window.js';
 
 /** What a full queue took on before it knew better is turned away after this long, to make way for fresh work. */
 const STALE_MS = 2000;
+/** A slow spell, as when a server takes over, leaves less than this. */
+const TOLERATED_MS = 2000;
 
 /** How a call counts against the window. One that is `aside` waits for something that costs the cluster nothing. */
 export type Standing = keyof Load | 'queued' | 'turnedAway' | 'aside';
@@ -24,7 +26,7 @@ export class Door {
   #isLettingIn = false;
 
   constructor(callsInProgress: () => number) {
-    this.#backlog = new Backlog(MIN_SIZE, callsInProgress);
+    this.#backlog = new Backlog(MIN_SIZE, callsInProgress, TOLERATED_MS);
   }
 
   get isFull(): boolean {

@@ -1,4 +1,7 @@
-/** How the parts of servers talk to each other: their messages, the clock that these carry, and who leads where. */
+/**
+ * How the parts of servers talk to each other: their messages, the clock that these carry, who leads where, and the ways
+ * round a broken path.
+ */
 @NullMarked
 package dev.hawser.server.peers;
 
