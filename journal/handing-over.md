@@ -7,7 +7,7 @@ Under heavy load, a rolling restart stalled commits for a second or more, and [t
 ## Measuring it
 
 `bench peak --scale 0.015 --secure --fault restart-servers`, which we added for this: 1,000 commits a second on three servers, with their data in memory. Servers and clients shared six cores, and those were **saturated throughout**:
-about 5% idle, with a third of the time in the JVMs' optimising compilers, which never caught up in these runs. The rest of the machine was overloaded. A temporary line in the driver wrote down every transaction's start and length,
+under 5% idle, with a third of the time in the JVMs' optimising compilers, which never caught up in these runs. The rest of the machine was overloaded. A temporary line in the driver wrote down every transaction's start and length,
 and we laid that beside the servers' logs. One run each, so small differences mean nothing.
 
 | | Before | Clients move first | And a warm-up | And compilers at nice 8 |
@@ -30,7 +30,7 @@ and those processes saw nothing for 3 s while it copied them. Every rolling rest
 Now the gateway gives notice (`Closing`), to a few processes at a time, and goes on serving. The process asks its next gateway for a shortcut's session, which makes that copy the shares and says when it has them. Then it moves, at the cost of one
 new connection. We also thought of the stopping gateway telling its peers what to copy, which needs no change in clients. But it does not know where they will go, so every gateway, those on the stores included, would copy everything.
 
-**2. A new leader's first 400 ms went to the JVM's linker.** With `-Xlog:class+load`, a restarted server loaded about 150 classes and lambdas between the request to take over and its first answers, one after another on the group's thread.
+**2. A new leader's first 400 ms went to the JVM's linker.** With `-Xlog:class+load`, a restarted server loaded about 160 classes and lambdas between the request to take over and its first answers, one after another on the group's thread.
 [returning-servers](returning-servers.md#wrong-guesses) had dismissed cold code, as there it hid behind larger causes. Loading classes ahead would not do, since most of these are lambdas, which are linked only when they are first reached.
 
 Now a starting server runs three toy servers on one thread and in memory. They commit about 240 transactions, take turns, and hand over. It is too little for the optimising compiler, so that still learns from real load.
