@@ -55,8 +55,11 @@ final class StatusDigest {
 
     private boolean isSettled() {
         // A replica that is still being discarded can be what the next move waits for.
-        boolean discarding =
-                groups.stream().flatMap(group -> group.entry.leaving().stream()).anyMatch(replies::containsKey);
+        // A server that is down, or is no longer a store, discards nothing, and no move goes to it.
+        boolean discarding = directory.layout().members().stream()
+                .filter(server -> server.member().store() && replies.containsKey(server.id()))
+                .anyMatch(server ->
+                        groups.stream().anyMatch(group -> group.entry.leaving().contains(server.id())));
         return !discarding
                 && groups.stream().allMatch(GroupView::isSettled)
                 && Planner.next(directory.layout(), replies::containsKey, replies::containsKey)

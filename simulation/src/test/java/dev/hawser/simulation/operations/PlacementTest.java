@@ -183,6 +183,20 @@ class PlacementTest {
     }
 
     @Test
+    void aStoreThatBecomesAGatewayBeforeItHasDiscardedItsReplicasHoldsNothingUp() {
+        var site = Site.running(3, 4, "", "", "", "");
+        site.admin("drain", Order.forServer(4));
+        site.crash(4);
+        site.awaitStatus(status -> status.servers().get(3).replicas() == 0);
+
+        site.makeGatewayOnly(4);
+        site.start(4);
+        site.runFor(2);
+
+        assertThat(site.settle().servers().get(3).roles()).containsExactly("gateway");
+    }
+
+    @Test
     void newGroupsTakeTheNewShares() {
         var site = Site.running(3, 2, "", "", "");
         site.create(1, "a", "b", "c", "d");

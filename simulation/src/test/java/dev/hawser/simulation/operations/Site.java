@@ -93,6 +93,10 @@ final class Site {
         start(id);
     }
 
+    void makeGatewayOnly(int id) {
+        members.put(id, new Member(id, host(id) + ":7400", false, true, ""));
+    }
+
     void found(int id, Founding founding) {
         try {
             Server.found(disk(id).mount(newProcess("init")), founding);
