@@ -18,7 +18,7 @@ final class Window {
     private static final long ROUND_MICROS = Micros.ofMillis(100);
 
     /** The queueing that is put up with, beyond twice the time that a commit takes on an idle cluster. */
-    private static final long TARGET_MICROS = Micros.ofMillis(80);
+    private static final long TARGET_MICROS = Micros.ofMillis(120);
 
     private static final double DEEPEST_CUT = 0.5;
     private static final double LIGHTEST_CUT = 0.85;
@@ -49,6 +49,10 @@ final class Window {
 
     private long periodStartMicros;
     private int backInPeriod;
+
+    /** One quick attempt shows that the way is short. Processes that took each other's queues for a longer way would bid the delay up. */
+    private boolean anyWasQuick;
+
     private boolean turnsTookRoom;
     private int periodsHeldBackInVain;
     private double bestPerMicro;
@@ -66,6 +70,7 @@ final class Window {
 
     /** Notes that an attempt has come back, while so many were in flight and so many calls awaited turns. */
     void onBack(long sentMicros, long nowMicros, int inFlight, int awaitingTurns) {
+        anyWasQuick |= nowMicros - sentMicros <= allowedMicros();
         countForRate(nowMicros);
         if (sentMicros < slowAtMicros) {
             return;
@@ -95,9 +100,10 @@ final class Window {
         }
         double perMicro = (double) backInPeriod / periodMicros;
         boolean starved = size == MIN_SIZE || perMicro < STARVED * rememberedPerMicro;
-        boolean inVain = starved && lastRoundWasSlow && size <= leastSize() && !turnsTookRoom;
+        boolean inVain = starved && lastRoundWasSlow && size <= leastSize() && !turnsTookRoom && !anyWasQuick;
         periodsHeldBackInVain = inVain ? periodsHeldBackInVain + 1 : 0;
         turnsTookRoom = false;
+        anyWasQuick = false;
         if (periodsHeldBackInVain >= PERIODS_TO_GIVE_UP) {
             // Holding back has cost throughput and not cured the delay, so the way itself has become longer.
             long toAllowMicros = Math.min(lastMeanMicros + lastMeanMicros / 4, 3 * allowedMicros());
