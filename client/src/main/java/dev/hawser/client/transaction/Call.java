@@ -38,6 +38,8 @@ final class Call {
         SENT,
         /** Other calls of this process that use the same keys. */
         IN_LINE,
+        /** A place among the calls of this process that hunt for free keys in a share. */
+        IN_LOBBY,
         AWAITING_TURN,
         /** The frames that came with its turn to be published. Until then a rerun would only lose again. */
         HELD_BACK,
@@ -133,6 +135,9 @@ final class Call {
 
     final List<Line> lines = new ArrayList<>(4);
     int linesAwaited;
+
+    /** Where it seeks, or waits to. */
+    Lobbies.@Nullable Lobby lobby;
 
     /** The queue of {@link Crowds} in which it waits, or last waited. */
     @Nullable

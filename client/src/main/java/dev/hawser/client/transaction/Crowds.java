@@ -20,29 +20,29 @@ final class Crowds {
 
     private final Door door;
 
-    /** By spot, of the calls in its line; and by share, of those that await turns there. */
+    /** By spot, of the calls in its line; and by share, of those in its lobby or that await turns there. */
     private final Map<Object, Backlog> backlogs = new HashMap<>();
 
     Crowds(Door door) {
         this.door = door;
     }
 
-    /** Tells whether a call that has lost is refused the stage. One that has waited before never is. */
+    /** Tells whether a call that has lost is refused the stage. One that has waited before is refused only a lobby. */
     boolean shutOut(Call call, Stage stage) {
-        Object queue = call.crowd == null ? queueOf(call, stage) : null;
+        Object queue = call.crowd == null || stage == Stage.IN_LOBBY ? queueOf(call, stage) : null;
         Backlog backlog = queue == null ? null : backlogs.get(queue);
         return backlog != null && backlog.isFull();
     }
 
     void onStage(Call call, Stage next, long nowMicros) {
-        if (call.crowd != null && (call.stage == Stage.IN_LINE || call.stage == Stage.AWAITING_TURN)) {
+        if (call.crowd != null && isCrowd(call.stage)) {
             Backlog left = Objects.requireNonNull(backlogs.get(call.crowd));
             left.onLeft(call.stageSinceMicros, nowMicros, door.callsInProgress());
             if (left.isEmpty()) {
                 backlogs.remove(call.crowd);
             }
         }
-        if (next == Stage.IN_LINE || next == Stage.AWAITING_TURN) {
+        if (isCrowd(next)) {
             call.crowd = queueOf(call, next);
             if (call.crowd != null) {
                 backlogs.computeIfAbsent(
@@ -51,6 +51,10 @@ final class Crowds {
                         .onJoined();
             }
         }
+    }
+
+    private static boolean isCrowd(Stage stage) {
+        return stage == Stage.IN_LINE || stage == Stage.IN_LOBBY || stage == Stage.AWAITING_TURN;
     }
 
     private static @Nullable Object queueOf(Call call, Stage stage) {

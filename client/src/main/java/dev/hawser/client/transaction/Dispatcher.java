@@ -65,18 +65,31 @@ final class Dispatcher {
         call.draft = null;
         call.obstacle = AbortReason.CONFLICT;
         call.contested = spot != null ? spot : call.contested;
-        boolean inLine =
-                spot != null && lines.isHeldByAnother(spot, call) && call.patience.allowsWait(call.submission(), spot);
-        if (spot != null && stages.crowds.shutOut(call, inLine ? Stage.IN_LINE : Stage.AWAITING_TURN)) {
+        Stage next = queueFor(call, spot);
+        if (spot != null && stages.crowds.shutOut(call, next)) {
             stages.end(call, Setbacks.crowdedOut(call, spot));
             return;
         }
-        if (spot != null && inLine) {
-            stages.enter(call, Stage.IN_LINE);
+        stages.enter(call, next);
+        if (spot == null || next == Stage.AWAITING_TURN) {
+            askForTurn(call, spot);
+        } else if (next == Stage.IN_LINE) {
             lines.join(call, spot, call.patience.keepsItsKeys());
-            return;
+        } else {
+            lines.leave(call);
+            stages.lobbies.await(call, spot.share);
         }
-        stages.enter(call, Stage.AWAITING_TURN);
+    }
+
+    /** Chooses where a loser waits: among the process's own calls if it has lost to one of them, or else at the leader. */
+    private Stage queueFor(Call call, @Nullable Spot spot) {
+        if (spot == null || !lines.isHeldByAnother(spot, call) || !call.patience.allowsWait(call.submission(), spot)) {
+            return Stage.AWAITING_TURN;
+        }
+        return !call.patience.isSeeking() || stages.lobbies.maySeek(call, spot.share) ? Stage.IN_LINE : Stage.IN_LOBBY;
+    }
+
+    private void askForTurn(Call call, @Nullable Spot spot) {
         Turn turn = call.turn != null ? call.turn : new Turn();
         call.turn = turn;
         turn.onLoss(call.submission(), spot, views.latest().time());

@@ -21,9 +21,11 @@ final class Patience {
     private int triesForReadKeys;
     private @Nullable Spot lastWaitedFor;
     private int steadyWaits;
+    private boolean seeking;
 
     boolean allowsWait(Submission run, Spot obstacle) {
         boolean steady = lastWaitedFor != null && run.readAndWritten.contains(lastWaitedFor);
+        seeking = lastWaitedFor != null && !steady && !run.onlyRead.contains(lastWaitedFor);
         steadyWaits = steady ? steadyWaits + 1 : 0;
         lastWaitedFor = obstacle;
         return allowsTry(run, obstacle);
@@ -39,6 +41,11 @@ final class Patience {
      */
     boolean keepsItsKeys() {
         return steadyWaits >= STEADY_WAITS;
+    }
+
+    /** Tells whether the last run had no use for the key that the call had waited for. */
+    boolean isSeeking() {
+        return seeking;
     }
 
     void restore() {

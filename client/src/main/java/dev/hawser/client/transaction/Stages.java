@@ -20,6 +20,7 @@ final class Stages {
     final Sender sender;
     final TurnRequests turnRequests;
     final Lines lines = new Lines(this::onAtFrontOfLine);
+    final Lobbies lobbies = new Lobbies(this::onAtFrontOfLine);
     final Crowds crowds;
     final ViewWaits viewWaits = new ViewWaits();
 
@@ -77,6 +78,7 @@ final class Stages {
         viewWaits.onStage(call, next);
         call.stage = next;
         call.stageSinceMicros = now;
+        lobbies.afterStage(call);
     }
 
     void runAgain(Call call) {

@@ -1,6 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.connection.Alarm;
+import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.runtime.Loop;
@@ -59,6 +60,10 @@ final class Sweeper {
             // That is nearly every call of a busy process, and nothing can be due for it yet.
             return;
         }
+        if (call.stage != Stage.IN_LOBBY && now - call.stageSinceMicros > SLOW_RUN_MICROS) {
+            // A seeker that is stuck says nothing of the share's other keys.
+            stages.lobbies.leave(call);
+        }
         switch (call.stage) {
             case RUNNING -> {
                 if (now - call.stageSinceMicros > SLOW_RUN_MICROS) {
@@ -74,7 +79,7 @@ final class Sweeper {
                 }
             }
             case ADOPTING, UNSENT, HELD_BACK -> stages.endIfRefused(call);
-            case IN_LINE, AWAITING_TURN -> {
+            case IN_LINE, IN_LOBBY, AWAITING_TURN -> {
                 if (!stages.endIfRefused(call) && stages.sender.isTooLateToWait(call, now)) {
                     stages.giveUp(call);
                 }
