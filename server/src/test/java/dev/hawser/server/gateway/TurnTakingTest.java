@@ -96,6 +96,21 @@ class TurnTakingTest {
     }
 
     @Test
+    void aTurnThatOneLeaderHasPassedOverHoldsNoKeysAtAnother() {
+        TxId id = ask(process, 0, yard, berth);
+        ready(scene.second, id, 0);
+        scene.runMillis(10_000);
+        scene.first.take(QueueForTurn.class);
+        assertThat(scene.second.take(LeaveTurn.class)).isEmpty();
+
+        scene.runMillis(400);
+
+        assertThat(scene.first.take(QueueForTurn.class)).isEmpty();
+        assertThat(scene.second.take(LeaveTurn.class)).hasSize(1);
+        assertThat(process.take(TurnGranted.class)).isEmpty();
+    }
+
+    @Test
     void aStalledHolderLosesItsTurnWhenTheLeaseRunsOut() {
         TxId id = ask(process, 0, yard);
         scene.runMillis(3_000);

@@ -26,6 +26,9 @@ final class Turn {
     /** Others wait while a ready turn waits for its frame, which a stuck view or a slow link can hold up for good. */
     private static final long FRAME_PATIENCE_MICROS = Micros.ofSeconds(1);
 
+    /** How long after its patience a turn still waits for a leader's word that may be on its way. */
+    private static final long LAST_READY_MICROS = Micros.ofMillis(250);
+
     /** A turn that is near has been taken and its verdict has come within this long, if polling is to be of use. */
     private static final long NEAR_MICROS = 1_000;
 
@@ -136,6 +139,9 @@ final class Turn {
     void tick(long nowMicros) {
         if (!granted && isHopeless(nowMicros)) {
             forfeit();
+        } else if (!notReady.isEmpty() && nowMicros >= terms.waitsUntilMicros + LAST_READY_MICROS) {
+            // One leader has passed it over, and another may be holding keys for it.
+            leave();
         } else if (nowMicros - askedAtMicros >= REPEAT_MICROS) {
             repeat(nowMicros);
         }
