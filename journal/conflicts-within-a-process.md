@@ -32,6 +32,26 @@ process with one call in progress never reruns on a guess, so the 400 writers of
 
 It costs wasted runs of the body, which stay in the process. Its p99 was 2.9 s in that run, as calls pile up on the hottest share.
 
+## Lobbies
+
+Later, `moves` made 88,000 commits a second with 2,048 in flight, and 31,000 with 4,096. The busiest share gets a ninth of the moves, and each holds one of its 250 empty slots for a round trip. So it cannot have
+many more than 200 in flight, and in a closed loop all the other calls end up there. Each picks new keys, nearly always meets one that is taken, waits for it, and picks again. Those runs are wasted, and after 64 a call asks
+for a turn, which is no use to a body that then picks other keys, and holds off the rest.
+
+Such *seekers* now wait in one queue for the share (`Lobbies`), and only so many are let in that one run in four wins. That rule needs to know neither the share's size nor its free keys. Counting them against the
+window instead would have made a crowded share hold up the process's other work, and was not built.
+
+The host withheld about 6 of the 16 cores, so all four were measured within one run, in turn, for 5 s at a time. These are means of the last 3 s of three or four spells each.
+
+| In flight | Commits a second | Reruns a second | Turns a second |
+|---|---|---|---|
+| 1,024 | 22,408 | 2,349 | 0 |
+| 2,048 | 27,968 | 7,685 | 0 |
+| 4,096 | 27,240 | 12,767 | 0 |
+| 4,096, without lobbies | 20,707, and falling in each spell | 32,806 | 123 |
+
+In a run of 4,096 alone, a commit took 1.5 runs, no turn was asked for, and the p99 was 1.2 s: what cannot be in flight still has to wait. Seekers of *different* processes do not see each other, and take turns as before.
+
 ## Two things that others' tests found
 
 - The simulation: while a doubt held the published view back, the gateway granted turns at once, since it had sent the frames. The loser

@@ -68,12 +68,53 @@ which then ask for turns. And a rerun that had waited 250 ms for a thread gave u
 **Recovery is within 10 s in every run since, and goodput is not always 90%.** The steps after the first were chosen from the counters; single runs this noisy cannot rank them.
 Goodput passes 100% because the search stops at the first rate that is not carried, and batches grow beyond it.
 
-What is left: most runs sink late in the overload. In the one that was sampled, the driver's collector grew from 0.4 to 2.8 of the cores that it shares with the servers, so
+What was left then, and is taken up [below](#why-runs-sank): most runs sank late in the overload. In the one that was sampled, the driver's collector grew from 0.4 to 2.8 of the cores that it shares with the servers, so
 capacity itself falls. And a window still takes a long fall in its rate for a longer way, and then allows up to 350 ms. Holding it at 88 ms was not better: one such second carried 83%.
 
 **A queue as long as the deadline wastes every turn.** Turns go to the oldest, and a call within 100 ms of its deadline is not sent. With 400 writers in a cold driver, the hot header's queue got that long
-during the warm-up, and it then made 1.5 commits a second of 25. Waiters now leave twice as early as a holder would give up. The same run then made 8. The queue still did not drain, and why a
-handoff took so long there was not found.
+during the warm-up, and it then made 1.5 commits a second of 25. Waiters now leave twice as early as a holder would give up. The same run then made 8. The queue still did not drain:
+leaving earlier [could not help](#grants-that-cross-withdrawals).
+
+## Grants that cross withdrawals
+
+The handoff had not become slow. In a queue as long as the deadline, calls give up as fast as they come, and in order of age. So the oldest ticket is always a few milliseconds from being withdrawn,
+wherever the giving up is set. The leader grants it, the grant crosses the withdrawal, and the same happens to the next. A turn is used only if no withdrawal falls in its round trip, and slow machines make that long.
+
+`LongQueueTest` shows it in virtual time: 40 processes 10 ms away, whose object changes hands 43 times a second, want it four times as often.
+
+| | Commits a second |
+|---|---|
+| Processes withdraw their requests | 11 |
+| A request names its patience, the leader passes it over after that, and the process waits 100 ms or more longer | 43 |
+
+Only the leader can drop a ticket without a race. Giving up at a random time would have thinned the withdrawals with no change to the wire, but fails calls that a turn would still have reached; it was not built.
+
+The same test found the refusals. A key's line was cut once a call had waited a second and the process had three calls more than before, so three seconds at twice the key's rate refused calls that had ten. A key's
+rate falls that far in any failover. Its line now refuses only once it holds four seconds of work. The audit that first showed this was not repeated on starved cores.
+
+## Why runs sank
+
+We counted stages, windows and each kind of thread's CPU time every second. The machine was very busy again: a load of 40 to 140, and its host withheld up to 6 of the 16 cores.
+
+- **Not the collector, nor the refusals.** With up to 28,000 calls queued, the driver's collector took 0.03 to 0.7 cores, with no trend, and the thread that starts and is refused calls under 0.5.
+- **Processes bid the delay up.** One that lost 30% of its rate took the others' queues for a longer way, and opened its window. That cost the others their rate, and they followed. In one run the attempts in flight went from 1,000
+  to 2,700 and the calls awaiting turns from 100 to 700, while commits fell from 4,000 a second to 2,700. Now one quick attempt in two seconds shows that the way is short.
+- **The window was too tight.** Batches grow with it. We switched the allowed queueing every 3 s within one long overload, on six cores, so that the machine's drift would hit all alike. Each figure is a mean of 14 to 18 seconds, which vary by a fifth.
+
+| Queueing allowed, ms | 30 | 80 | 120 | 200 |
+|---|---|---|---|---|
+| Commits a second, first run (quick compiler only) | 2,869 | 3,500 | | 3,653 |
+| Second run | | 3,542 | 4,421 | 4,335 |
+| Turns asked for a second, in that | | 869 | 1,236 | 1,624 |
+
+We took 120. Each spell of 80 inherited the crowd of a spell of 200, so its figures are on the low side.
+
+**The benchmark flattered us.** Its search ended at the first slow step, which was often the compiler meeting the code for overload: it found 8,340 a second in a run that then carried 13,535. It now needs two slow steps running, and the best third
+of the overload counts as capacity too. That is stricter in every run: goodput cannot pass 100%, and noise in either direction lowers it.
+
+RESULTS
+
+Not solved: when the capacity itself halves for several seconds, no attempt is quick, and processes still accept up to three times the delay until the overload ends.
 
 ## Who is refused?
 
