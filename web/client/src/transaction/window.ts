@@ -3,7 +3,7 @@ const MAX_SIZE = 8000;
 export const MIN_SIZE = 4;
 const ROUND_MS = 100;
 /** The queueing that is put up with, beyond twice the time that a commit takes on an idle cluster. */
-const TARGET_MS = 80;
+const TARGET_MS = 120;
 const DEEPEST_CUT = 0.5;
 const LIGHTEST_CUT = 0.85;
 const RATE_PERIOD_MS = 1000;
@@ -32,7 +32,7 @@ export class Window {
   #slowAtMs = -Infinity;
   #round: ReturnType<typeof newRound> | undefined;
   #lastRound = { wasSlow: false, meanMs: 0 };
-  #period = { startMs: performance.now(), back: 0, turnsTookRoom: false };
+  #period = { startMs: performance.now(), back: 0, turnsTookRoom: false, anyWasQuick: false };
   #periodsHeldBackInVain = 0;
   #bestPerMs = 0;
   #rememberedPerMs = 0;
@@ -42,6 +42,7 @@ export class Window {
   }
 
   onBack(sentMs: number, nowMs: number, load: Load): void {
+    if (nowMs - sentMs <= this.#allowedMs) this.#period.anyWasQuick = true;
     this.#countForRate(nowMs);
     if (sentMs < this.#slowAtMs) return;
     const round = (this.#round ??= newRound(nowMs));
@@ -83,13 +84,14 @@ export class Window {
   }
 
   #countForRate(nowMs: number): void {
-    const { startMs, turnsTookRoom } = this.#period;
+    const { startMs, turnsTookRoom, anyWasQuick } = this.#period;
     const back = ++this.#period.back;
     if (nowMs - startMs < RATE_PERIOD_MS) return;
     const perMs = back / (nowMs - startMs);
     const isStarved = this.#size === MIN_SIZE || perMs < STARVED * this.#rememberedPerMs;
     const isInVain = isStarved && this.#lastRound.wasSlow && this.#size <= this.#leastSize && !turnsTookRoom;
-    this.#periodsHeldBackInVain = isInVain ? this.#periodsHeldBackInVain + 1 : 0;
+    // One quick attempt shows that the way is short, and that the delay is the queue of other processes.
+    this.#periodsHeldBackInVain = isInVain && !anyWasQuick ? this.#periodsHeldBackInVain + 1 : 0;
     if (this.#periodsHeldBackInVain >= PERIODS_TO_GIVE_UP) {
       // Holding back has cost throughput and not cured the delay, so the way itself has become longer.
       const toAllowMs = Math.min(1.25 * this.#lastRound.meanMs, 3 * this.#allowedMs);
@@ -98,6 +100,6 @@ export class Window {
     }
     this.#rememberedPerMs = Math.max(perMs, REMEMBERED_RATE_DECAY * this.#rememberedPerMs);
     this.#bestPerMs = Math.max(perMs, BEST_RATE_DECAY * this.#bestPerMs);
-    this.#period = { startMs: nowMs, back: 0, turnsTookRoom: false };
+    this.#period = { startMs: nowMs, back: 0, turnsTookRoom: false, anyWasQuick: false };
   }
 }
