@@ -107,12 +107,22 @@ We counted stages, windows and each kind of thread's CPU time every second. The 
 | Second run | | 3,542 | 4,421 | 4,335 |
 | Turns asked for a second, in that | | 869 | 1,236 | 1,624 |
 
-We took 120. Each spell of 80 inherited the crowd of a spell of 200, so its figures are on the low side.
+We took 120. Each spell of 80 inherited the crowd of a spell of 200, so its figures are on the low side, and other work took part of the cores late in the second run.
 
-**The benchmark flattered us.** Its search ended at the first slow step, which was often the compiler meeting the code for overload: it found 8,340 a second in a run that then carried 13,535. It now needs two slow steps running, and the best third
-of the overload counts as capacity too. That is stricter in every run: goodput cannot pass 100%, and noise in either direction lowers it.
+**The benchmark flattered us.** Its search ended at the first slow step, when the compilers took up to four cores for the code of overload. It now needs two slow steps running. Even that found 8,340 a second in a run that then
+carried 13,535, so the best third of the overload counts as capacity too. That is stricter in every run: goodput cannot pass 100%, and noise in either direction lowers it.
 
-RESULTS
+These are all the runs with the rules as they now are, and by the stricter measure. On 16 cores the host withheld 3 to 7 of them, a different number every few seconds.
+
+| Scale, cores | Capacity a second | Goodput | Normal after | |
+|---|---|---|---|---|
+| 0.05, 16 | | | | Stopped by a time limit before its report. Its log has 13,961, 13,170 and 14,763 for the overload |
+| 0.05, 16 | 11,931 | **88%** | 2.8 s | It *rose*, from 8,600 to 13,000 |
+| 0.02, 6 | 4,509 | 90% | 3.8 s | It rose too |
+| 0.02, 6 | 5,177 | 100% | 1.7 s | |
+| 0.05, 16 | 16,140 | 92% | 1.9 s | A later build, whose queue for room tolerates two seconds of work |
+
+**So one run still missed 90%**, though by rising and not by sinking. Whether the compiler or the host caused that, we could not tell, and there was no quiet machine to repeat it on.
 
 Not solved: when the capacity itself halves for several seconds, no attempt is quick, and processes still accept up to three times the delay until the overload ends.
 
