@@ -1,0 +1,73 @@
+# Racing a late holder
+
+## The problem
+
+`peak --scale 0.25` met its target in short runs and missed it tenfold in a long one, and we did not know why. We suspected checkpoints or the collector's old generation.
+
+**It was neither.** In a run of four minutes (header p99 2,023 ms) the latency followed what the host withheld, 1% to 25% of the processor, from the first minute on. No pause of a collector
+was over 18 ms. So the question was why a slower machine costs the hot header seconds, when it costs the rest tens of milliseconds.
+
+We stamped each step of its handoff with the machine's clock. These are two runs of the same code and settings, minutes apart, on a machine that ran nothing else. In the second, its host was busy.
+
+| Step, mean ms (p99) | Quiet host | Busy host |
+|---|---|---|
+| Grant, until the lane has the view | 0.25 | 2.25 |
+| To the process | 0.41 (4.8) | 2.36 (22.7) |
+| The body, and waking its thread | 0.08 | 0.11 |
+| Back to the leader | 0.44 | 3.08 |
+| Until applied | 1.56 | 3.46 |
+| **All: mean / median / p99** | **2.7 / 2.3 / 10** | **11.3 / 7.7 / 58** |
+| The header's visible p99 | 42 | never |
+
+The header is wanted every 10 ms. The median would have been enough, but a queue grows or drains by the mean, and a third of that is the few turns whose holder's thread did not get to run.
+The leader waited out a lease for each, which is at least 10 ms and two usual turns.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Fewer threads: 2 for stores and 2 for lanes, in place of 8 and 4 | Servers' cores 10.7 to 9.6, handoff 2.7 to 3.0 ms. On a starved machine, with one of each, 40 to 27 ms. Left as a setting: one thread is a ceiling |
+| At most one batch every 2.5 ms, unless a turn is waited for ([the patch](racing-turns/pacing.patch)) | Servers' cores 10.7 to 8.7, confirmation p50 5.4 to 6.7 ms, handoff the same. Not kept: on a busy host rounds take longer than that anyway, and we expect a few writers in a closed loop to pay for it in full |
+| Fewer threads in the drivers too, with both of those | Handoff 4.3 ms. Worse |
+| Fold a copy's tail off the client's loop ([cost-of-a-commit](cost-of-a-commit.md)) | "To the process" fell from 0.41 (4.8) to 0.21 (1.3) ms, between two runs on different machines. Kept |
+| **Race the late holder** | Below. Kept |
+
+Each row is one run.
+
+## Races
+
+When the holder at the head of a queue is late, the leader grants the next turn too, and takes whichever attempt comes first. That is safe, as turns are only advice. *Late* is one and a half
+times the median turn, and no less than a quarter of the holder's lease. The loser queues again at its old rank with twice the lease, so a slow process soon gets a turn that nobody races.
+
+A shorter lease alone is not the same. If the late holder won, the queue would wait for the loser's doomed attempt. If it lost, its own attempt would enter the log and cost the next holder a round.
+So the winner ends the loser's claim at once, and the loser's attempt is denied without being validated in the log.
+
+Each race wastes a run of a body, and `storm` may waste only 0.2 a commit beyond its first. So six turns earn one race. In `peak` the other hot classes' turns earn plenty.
+
+**In the simulation**, 30 writers on one object for 10 s, with a part of all messages delayed by up to 60 ms:
+
+| Delayed | Commits, no races | With races | With no limit on them | Runs a commit, in that order |
+|---|---|---|---|---|
+| 0 | 3,104 | 3,104 | 3,104 | 2.00; 2.00; 2.00 |
+| 2% | 2,715 | 2,900 | 2,926 | 2.02; 2.04; 2.03 |
+| 5% | 2,255 | 2,575 | 2,571 | 2.05; 2.10; 2.10 |
+| 15% | 1,334 | 1,597 | 1,681 | 2.16; 2.24; 2.30 |
+
+**In `peak --scale 0.25`**, races were switched on and off every 2 s within each run of 20 s, since machines differ more than the code does. The time is from one header commit to the next while two more were queued.
+A delay was made by holding every packet back in its sender.
+
+| Cores | Added delay, each way | Handoff without: mean (p99) | With races | Handoffs counted | Header's visible p99, whole run |
+|---|---|---|---|---|---|
+| 32 | none | 2.5 (6.8) | 2.9 (7.1) | 64 | 28 |
+| 22 | none | 9.9 (48) | 5.6 (21) | 474 | 745 |
+| 18 | none | 16.3 (95) | 15.4 (59) | 1,132 | never |
+| 32 | 0.6 ms | 5.4 (14.5) | 5.1 (10.5) | 361 | 53 |
+| 26 | 0.6 ms | 7.4 (31) | 6.4 (16) | 725 | 305 |
+| 32 | 0.9 ms | 7.3 (19.5) | 6.7 (13) | 847 | 182 |
+
+We had reckoned on 40%, from independent delays. It is mostly 5 to 15%, and the 44% is probably luck in which spells were slow. Stalls come together: when the machine is short of processor, the next holder is late too.
+**So races cut the tail of the handoff by a third to a half, and do not rescue a starved machine.**
+
+The last three rows also show what the network must do. With the timers' own lateness, their round trips were about 1.6, 1.7 and 2.2 ms. A steady 1.6 ms meets the target, and 2.2 does not.
+
+**A false alarm.** Two of the delayed runs left a few transactions waiting until their deadline. The code that made the delay dropped a message now and then, which no real link does. With that mended, two runs left none.
