@@ -2,6 +2,8 @@ import { Backlog } from './backlog.js';
 
 /** A shorter line is never full. */
 const LEAST_LIMIT = 4;
+/** A key's rate falls steeply in a failover, and what piles up then is soon worked off. */
+const TOLERATED_MS = 4000;
 
 /** A place in a line. */
 export interface Ticket {
@@ -23,7 +25,7 @@ export class Lines {
     const name = `${share}:${key}`;
     const { line, backlog } = this.#byKey.get(name) ?? {
       line: new Set<() => void>(),
-      backlog: new Backlog(LEAST_LIMIT, this.callsInProgress),
+      backlog: new Backlog(LEAST_LIMIT, this.callsInProgress, TOLERATED_MS),
     };
     if (backlog.isFull) return undefined;
     this.#byKey.set(name, { line, backlog });
