@@ -38,6 +38,16 @@ test('a gateway that would take the view back is left', async () => {
   expect(yard.size(hawser.snapshot())).toBe(0);
 });
 
+test('a frame that comes before the welcome is not shown', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  gateway.breakLink();
+  await vi.advanceTimersByTimeAsync(100);
+
+  await gateway.endFrame(101);
+
+  expect(hawser.snapshot().time).toBe(100);
+});
+
 test('a fresh copy replaces all that was held, and watchers learn what differs', async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
   await gateway.entry(1, 150, putSlot('gone', 'x'), putSlot('kept', 'y'));

@@ -178,6 +178,7 @@ export class Connection {
   #onMessage(message: ToProcess): void {
     const session = this.#session!;
     if (message.kind === 'goodbye') return this.#onGoodbye(message);
+    if (!session.isWelcomed && message.kind !== 'welcome') return this.#fail('a session starts with a welcome');
     session.silentTicks = this.#silentTicks = 0;
     if (message.kind === 'welcome') {
       if (this.#cluster !== 0n && this.#cluster !== message.cluster) {
