@@ -74,4 +74,48 @@ What was wrong this time:
 - *The installation* relied on a default of `useradd`, and did not say how the server gets to read its key.
 - *Our own mistakes.* The benchmark cannot be told to stop, so its length is guessed, and several runs ended before their procedures. Two steps waited for words that `status` does not use.
 
-Not carried out: anything across real machines, a real loss of power (the page cache survives here), an upgrade between two releases, and keys from a `jwks-url`.
+## The third drill
+
+The benchmark now ends on a signal, every planned procedure must fail no transaction, and there are parts for overload, a `jwks-url` and [an upgrade](versions.md). [Handing over](handing-over.md) had been mended.
+The load average was 55 to 145 on 32 cores. *Own* means six cores for all servers, the load and the commands, at 660 commits a second; in runs of the benchmark at 1,000 a second the JVMs' compilers kept those saturated. *Shared* means ten cores
+that carried most of the machine's other work, at 265 a second. This is every run, in order within each part.
+
+| Part | Cores | Result | Transactions that failed | Longest stall | |
+|---|---|---|---|---|---|
+| `restart` | own | passed | **0** | 0.7 s | |
+| `machines` | own | **failed** | 2 | 0.8 s | Refused as overload, while the added server took a lead |
+| `machines` | own | **failed** | | | Never settled, and we ended it. See below |
+| `machines`, after both fixes | own | passed | **0** | 1.1 s | |
+| `keys` | own | passed | **0** | 1.3 s | 12 restarts |
+| `jwks` | own | passed | **0** | 0.2 s | |
+| `backup` | shared | passed | **0** | 0.1 s | |
+| `upgrade` | shared | passed | | | |
+| `overload`, the overload | own | passed | 30,001 | 1.1 s | 5,160 a second offered and 3,096 committed, against 2,485 found before. 99 aborted, the rest refused as overload. Normal after 1.5 s |
+| `overload`, adding threads | own | **failed** | 147 | 0.7 s | Refused as overload in two seconds, as the third restarted server took its leads back. **Not mended** |
+| `crashes` | shared | passed | 27,560 | 79 s | Two outages of all groups. After the second, commits were back about 10 s after the servers listened; the rest was starting JVMs |
+| `majority` | shared | passed | 48,351 | 102 s | Three outages of all groups |
+| `disks` | shared | passed | 0 | 0.5 s | |
+| `mistakes` | shared | **failed** | | | Our archive was built wrongly, from classes of two versions |
+| `mistakes` | shared | passed | 0 | 0.2 s | |
+
+No run that reached its checks had a violation. Only the last `machines` ran on the code with both fixes below. `keys`, `backup`, `overload`, and the second `machines` and `mistakes`, had the first, and the others neither.
+
+So the rolling restarts and the other planned changes failed nothing in the runs that passed, but **"fails no transaction" still does not always hold on saturated cores**. A server that takes its leads back runs them in code that is not yet optimised,
+while it and its neighbours compile. If that is slower than the load for a few seconds, clients refuse new work. Handing leads back later, or only while the successor has processor time to spare, might cure it. We have tried neither.
+
+What was wrong this time:
+
+- *A slow spell of 1.5 s was taken for overload.* A client's queue now holds two seconds of work before it refuses any.
+- *A drained store that became a gateway kept the cluster from ever settling,* if it was restarted before it had discarded its replicas. `status --wait` then waited in vain. Nothing else was affected.
+- *A dead server's replicas could be copied to the wrong zone first,* because its replacement had not yet been up for 5 s. We found that by reading, while writing the check for it. The planner now waits.
+- *The guide did not say* how a server comes to trust a `jwks-url` with a private authority, nor how to upgrade.
+
+`hawser torture --servers 6 --zones 3 --changes` ran three times, with three clients, on the shared cores:
+
+| Seed | Zones lost | Changes | Result |
+|---|---|---|---|
+| 1 | 2 | 6 | No violation |
+| 2 | 1 | 0 | **A violation:** unknowns took 18.6 s to resolve while a zone was out, and 5 are allowed. The load average was 140, the cluster had had over 40 elections before any fault, and some 600 unknowns had piled up. We blame the machine, but have not shown it |
+| 2 again, on later code that did nothing about this | 7 | 20 | No violation in 37,534 transactions. The slowest unknown took 1.3 s |
+
+Not carried out: anything across real machines, a real loss of power (the page cache survives here), and a rolling upgrade, as no two releases have the same formats yet.
