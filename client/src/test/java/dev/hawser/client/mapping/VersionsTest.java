@@ -71,6 +71,22 @@ class VersionsTest {
     }
 
     @Test
+    void aSmallObjectThatWasReadIsSentWholeWithTheFieldsThatThisVersionLacks() {
+        ObjectMapper<NewStop> newer = ObjectMapper.of(NewStop.class);
+        ObjectMapper<OldStop> older = ObjectMapper.of(OldStop.class);
+        ShareWriter afterRead = shareWith(newer.encode(new NewStop("Oslo", 4)));
+        ShareWriter blind = shareWith(newer.encode(new NewStop("Oslo", 4)));
+
+        older.get(afterRead, KEY);
+        older.put(afterRead, KEY, new OldStop("Bergen"));
+        older.put(blind, KEY, new OldStop("Bergen"));
+
+        assertThat(afterRead.toPart(1).writes()).singleElement().isInstanceOf(Change.Put.class);
+        assertThat(newer.get(afterRead, KEY)).isEqualTo(new NewStop("Bergen", 4));
+        assertThat(blind.toPart(1).writes()).singleElement().isInstanceOf(Change.Patch.class);
+    }
+
+    @Test
     void changingOneFieldSendsOnlyThatField() {
         OldBox box = read();
         old.put(share, KEY, new OldBox(2, box.status(), box.next(), box.route(), box.history(), box.where()));

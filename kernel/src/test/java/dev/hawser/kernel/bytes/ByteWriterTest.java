@@ -1,0 +1,30 @@
+package dev.hawser.kernel.bytes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ByteWriterTest {
+    @Test
+    void whatWasTakenIsNotSpoiledByTheNextUseEvenIfItFilledTheWriter() {
+        var out = new ByteWriter(2);
+
+        byte[] first = out.writeByte(1).writeByte(2).takeArray();
+        byte[] second = out.writeByte(3).takeArray();
+
+        assertThat(first).containsExactly(1, 2);
+        assertThat(second).containsExactly(3);
+    }
+
+    @Test
+    void aListThatIsPassedOnIsWrittenAsItCameAndWithoutItsNeighbours() {
+        var in = new ByteReader(new byte[] {9, 2, 5, 6, 9});
+        in.readByte();
+
+        List<Integer> numbers = in.readListToPassOn(ByteReader::readInt);
+
+        assertThat(numbers).isEqualTo(List.of(5, 6));
+        assertThat(new ByteWriter().writeInts(numbers).toArray()).containsExactly(2, 5, 6);
+    }
+}
