@@ -44,7 +44,7 @@ anything, and most delivered objects are never read.
 
 ## Keeping what we don't understand
 
-At the top level this is free: a put is a patch, and names only the fields that the record has. Nested values are opaque to
+At the top level this is free: a put is a patch, and names only the fields that the record has. (A small object that was read is [sent whole](cost-of-a-commit.md#what-changed), with the patch merged in.) Nested values are opaque to
 the leader, so the client copies unknown parts from the stored value into the new one. Two cases have no perfect answer:
 
 - **A blind put** has no stored value that it may rely on. Making every such put a read would bring back the conflicts that it
