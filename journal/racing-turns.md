@@ -4,8 +4,8 @@
 
 `peak --scale 0.25` met its target in short runs and missed it tenfold in a long one, and we did not know why. We suspected checkpoints or the collector's old generation.
 
-**It was neither.** In a run of four minutes (header p99 2,023 ms) the latency followed what the host withheld, 1% to 25% of the processor, from the first minute on. No pause of a collector
-was over 18 ms. So the question was why a slower machine costs the hot header seconds, when it costs the rest tens of milliseconds.
+**It was neither.** In a run of four minutes (header p99 2,023 ms) the latency followed what the host withheld, 1% to 25% of the processor, from the first minute on. No pause of a JVM
+in the measured time was over 18 ms. So the question was why a slower machine costs the hot header seconds, when it costs the rest tens of milliseconds.
 
 We stamped each step of its handoff with the machine's clock. These are two runs of the same code and settings, minutes apart, on a machine that ran nothing else. In the second, its host was busy.
 
@@ -19,14 +19,14 @@ We stamped each step of its handoff with the machine's clock. These are two runs
 | **All: mean / median / p99** | **2.7 / 2.3 / 10** | **11.3 / 7.7 / 58** |
 | The header's visible p99 | 42 | never |
 
-The header is wanted every 10 ms. The median would have been enough, but a queue grows or drains by the mean, and a third of that is the few turns whose holder's thread did not get to run.
+The header is wanted every 10 ms. The median would have been enough, but a queue grows or drains by the mean, and the slow turns add half as much again.
 The leader waited out a lease for each, which is at least 10 ms and two usual turns.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Fewer threads: 2 for stores and 2 for lanes, in place of 8 and 4 | Servers' cores 10.7 to 9.6, handoff 2.7 to 3.0 ms. On a starved machine, with one of each, 40 to 27 ms. Left as a setting: one thread is a ceiling |
+| Fewer threads: 2 for stores and 2 for lanes, in place of 8 and 4 | Servers' cores 10.7 to 9.6, handoff 2.7 to 3.0 ms. On a starved machine, with one of each and three loops for the clients, 40 to 27 ms. Left as a setting: one thread is a ceiling |
 | At most one batch every 2.5 ms, unless a turn is waited for ([the patch](racing-turns/pacing.patch)) | Servers' cores 10.7 to 8.7, confirmation p50 5.4 to 6.7 ms, handoff the same. Not kept: on a busy host rounds take longer than that anyway, and we expect a few writers in a closed loop to pay for it in full |
 | Fewer threads in the drivers too, with both of those | Handoff 4.3 ms. Worse |
 | Fold a copy's tail off the client's loop ([cost-of-a-commit](cost-of-a-commit.md)) | "To the process" fell from 0.41 (4.8) to 0.21 (1.3) ms, between two runs on different machines. Kept |
@@ -68,6 +68,6 @@ A delay was made by holding every packet back in its sender.
 We had reckoned on 40%, from independent delays. It is mostly 5 to 15%, and the 44% is probably luck in which spells were slow. Stalls come together: when the machine is short of processor, the next holder is late too.
 **So races cut the tail of the handoff by a third to a half, and do not rescue a starved machine.**
 
-The last three rows also show what the network must do. With the timers' own lateness, their round trips were about 1.6, 1.7 and 2.2 ms. A steady 1.6 ms meets the target, and 2.2 does not.
+The last three rows also show what the network must do. From a process to its lane took a mean of 0.85, 1.0 and 1.2 ms in them. So a steady round trip of 1.7 ms met the target, and one of 2.4 did not. They are single short runs, with races on for half the time.
 
 **A false alarm.** Two of the delayed runs left a few transactions waiting until their deadline. The code that made the delay dropped a message now and then, which no real link does. With that mended, two runs left none.
