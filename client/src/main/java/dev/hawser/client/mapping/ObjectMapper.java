@@ -154,9 +154,8 @@ public final class ObjectMapper<T> {
             return;
         }
         byte[] fields = requireSize(patch.toArray());
-        // What was read is still there at commit, so the result is known. As a put it spares every replica and every
-        // copy
-        // the merge, and the look at the old object.
+        // What was read is still there at commit, so the result is known.
+        // As a put it spares every replica and every copy the merge, and the look at the old object.
         boolean nearlyWhole = read && stored.length <= fields.length + FEW_BYTES;
         share.write(
                 nearlyWhole

@@ -2,14 +2,13 @@ package dev.hawser.server.peers;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +39,7 @@ public final class Courier {
     private final ClusterClock clock;
     private final Map<Mailbox, Parcel> parcels = new LinkedHashMap<>();
     private final Set<Integer> answeredServers = new HashSet<>();
-    private final Deque<ByteWriter> spareWriters = new ArrayDeque<>();
+    private final SpareWriters writers = new SpareWriters(MAX_SPARE_WRITERS);
     private boolean flushPosted;
     private int favouredServer;
 
@@ -104,17 +103,13 @@ public final class Courier {
     }
 
     private Parcel parcelOf(Message first) {
-        ByteWriter out = spareWriters.isEmpty() ? new ByteWriter() : spareWriters.pop();
+        ByteWriter out = writers.take();
         first.write(out.writeLong(clock.now()));
         return new Parcel(out, true);
     }
 
     private byte[] seal(Parcel parcel) {
-        if (!parcel.reusable || spareWriters.size() == MAX_SPARE_WRITERS) {
-            return parcel.out.toArray();
-        }
-        spareWriters.push(parcel.out);
-        return parcel.out.takeArray();
+        return parcel.reusable ? writers.finish(parcel.out) : parcel.out.toArray();
     }
 
     private void flush() {

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ToProcess;
@@ -20,7 +21,7 @@ public final class Outlet {
 
     private final Loop loop;
     private final Link link;
-    private final Drafts drafts;
+    private final SpareWriters writers;
     private final Counts counts;
     private final Runnable beforeFlush;
 
@@ -32,8 +33,8 @@ public final class Outlet {
     private boolean closed;
 
     /** Makes an outlet that runs the task before each flush, as the last chance to add to the packet. */
-    public Outlet(Loop loop, Link link, Drafts drafts, Counts counts, Runnable beforeFlush) {
-        this.drafts = drafts;
+    public Outlet(Loop loop, Link link, SpareWriters writers, Counts counts, Runnable beforeFlush) {
+        this.writers = writers;
         this.loop = loop;
         this.link = link;
         this.counts = counts;
@@ -69,7 +70,7 @@ public final class Outlet {
     /** Adds the message to whatever is sent next, without causing a packet of its own. */
     public void sendWithNext(ToProcess message) {
         if (pending == null) {
-            // It may wait for a whole beat, so it gets none of the drafts, which can be large.
+            // It may wait for a whole beat, so it gets none of the spare writers, which can be large.
             pending = new ByteWriter(FIRST_BYTES);
         }
         message.write(pending);
@@ -87,7 +88,7 @@ public final class Outlet {
 
     private ByteWriter writer() {
         if (pending == null) {
-            pending = drafts.take();
+            pending = writers.take();
         }
         flushSoon();
         return pending;
@@ -130,7 +131,7 @@ public final class Outlet {
         if (pending == null) {
             return;
         }
-        byte[] packet = drafts.finish(pending);
+        byte[] packet = writers.finish(pending);
         pending = null;
         if (packet.length == 0) {
             return;

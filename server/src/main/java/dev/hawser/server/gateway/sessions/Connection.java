@@ -55,7 +55,7 @@ final class Connection implements Link.Listener {
         this.throttle = new Throttle(link);
         this.onClosed = onClosed;
         this.outlet =
-                new Outlet(services.routes().loop(), link, services.drafts(), services.counts(), this::beforeFlush);
+                new Outlet(services.routes().loop(), link, services.writers(), services.counts(), this::beforeFlush);
     }
 
     long number() {

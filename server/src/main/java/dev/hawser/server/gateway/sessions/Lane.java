@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -16,7 +17,6 @@ import dev.hawser.server.gateway.frames.Pacer;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
-import dev.hawser.server.gateway.lane.Drafts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.peers.ClusterClock;
@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
 public final class Lane {
     private static final long TICK_MICROS = Micros.ofMillis(50);
+    private static final int SPARE_WRITERS = 64;
     private static final int MAX_REQUESTS = 32_768;
     private static final int MAX_REQUESTS_PER_SESSION = 16_384;
     private static final long MAX_REQUEST_BYTES = 256 << 20;
@@ -80,7 +81,7 @@ public final class Lane {
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, MAX_REQUEST_BYTES),
                 new Origins(loop),
-                new Drafts(),
+                new SpareWriters(SPARE_WRITERS),
                 counts);
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
@@ -13,7 +14,6 @@ import dev.hawser.server.gateway.commits.Resolver;
 import dev.hawser.server.gateway.frames.Pacer;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
-import dev.hawser.server.gateway.lane.Drafts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
@@ -32,7 +32,7 @@ record Services(
         Resolver resolver,
         Budget requests,
         Origins origins,
-        Drafts drafts,
+        SpareWriters writers,
         Counts counts) {
 
     /** Checks a token, and answers on the lane's loop. */
