@@ -6,7 +6,7 @@
 the hub, the lane and the client's loop again, so what each of them spends on a commit adds to the latency. More in flight does not make up for that: a tenth of all moves need one of the same 250 empty slots. And at about
 100 µs of the servers' CPU for a commit ([groups](groups.md)), 140,000 a second would take 14 of the 16 cores for them alone.
 
-**Everything here was measured on a very busy machine.** The other 16 cores had a load average of 55 to 125, and the host stole 7 to 26% of ours. The old code made 19,000 to 32,000 commits a second, under half of its usual
+**Everything here was measured on a very busy machine.** The other 16 cores had a load average of 55 to 125, and the host stole 5 to 26% of ours. The old code made 19,000 to 32,000 commits a second, under half of its usual
 rate, and its threads mostly slept or waited to be woken. So only comparisons count, and the best of those ran side by side. Nothing here shows what a quiet machine does.
 
 ## Where it went
@@ -65,7 +65,7 @@ End to end, old and new in turn, for 5 to 8 s each. The new code has other chang
 | `moves`, 1,024 in flight, commits/s | 31,665; 31,694 | 34,274; 34,574 |
 | The same, the driver's µs a commit | 62; 63 | 53; 52 |
 | The same, the servers' µs a commit | 213; 210 | 200; 204 |
-| `moves`, 2,048 in flight, commits/s | 34,999; 37,516 | 41,295; 54,444 |
+| `moves`, 2,048 in flight, commits/s | 34,999; 37,516 | 41,295; 54,444, but in that run the host stole 5%, not 11% |
 | `moves --writers 1`, p50 to durable (the host stole 17% and 11%) | 6.9 ms | 4.5 ms |
 | `storm`, commits/s | 131 | 170 |
 | `peak --scale 0.1`, cores of drivers and servers | 3.4 and 6.8 | 3.3 and 6.6 |
