@@ -66,6 +66,7 @@ End to end, old and new in turn, for 5 to 8 s each. The new code has other chang
 | The same, the driver's µs a commit | 62; 63 | 53; 52 |
 | The same, the servers' µs a commit | 213; 210 | 200; 204 |
 | `moves`, 2,048 in flight, commits/s | 34,999; 37,516 | 41,295; 54,444, but in that run the host stole 5%, not 11% |
+| `moves`, 3,072 in flight, straight after that one | | 43,026, with 1.83 attempts a commit for 1.32 |
 | `moves --writers 1`, p50 to durable (the host stole 17% and 11%) | 6.9 ms | 4.5 ms |
 | `storm`, commits/s | 131 | 170 |
 | `peak --scale 0.1`, cores of drivers and servers | 3.4 and 6.8 | 3.3 and 6.6 |
