@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * as one is scanned.
  *
  * <p>Folding a long tail takes milliseconds, in which the loop would serve nobody. So it is given to a helper shortly before the
- * tail is full. The helper is never waited for: if it is late, the loop folds.
+ * tail is full. The helper is never waited for: if it is late, the loop folds, and gives it no other until it has got to that one.
  */
 public final class ContentsEditor {
     private static final int SHORT_TAIL_BYTES = 2048;
@@ -75,7 +75,9 @@ public final class ContentsEditor {
             nextTailBytes = tail.scanned ? SHORT_TAIL_BYTES : tail.capacityBytes();
             base = tail.fold(tail.length());
             tail = null;
-            earlyFold = null;
+            if (earlyFold != null) {
+                earlyFold.abandon();
+            }
         }
         return base;
     }
@@ -99,12 +101,17 @@ public final class ContentsEditor {
 
     /** Moves to the helper's pages, if they are ready, and tells whether it did. */
     private boolean takeEarlyFold() {
-        Pages pages = earlyFold == null ? null : earlyFold.pages();
-        if (earlyFold == null || pages == null || tail == null) {
+        EarlyFold ended = earlyFold;
+        if (ended == null || !ended.isOver()) {
+            return false;
+        }
+        earlyFold = null;
+        Pages pages = tail == null ? null : ended.pagesOf(tail);
+        if (tail == null || pages == null) {
             return false;
         }
         int capacityBytes = Math.min(tail.capacityBytes() * GROWTH, longestTailBytes());
-        Tail rest = tail.restAfter(earlyFold.length(), pages, capacityBytes);
+        Tail rest = tail.restAfter(ended.length(), pages, capacityBytes);
         if (rest == null) {
             fold();
             return true;
@@ -112,7 +119,6 @@ public final class ContentsEditor {
         rest.scanned = tail.scanned;
         base = pages;
         tail = rest;
-        earlyFold = null;
         reach = 1;
         return true;
     }
@@ -139,7 +145,7 @@ public final class ContentsEditor {
             fold();
             return;
         }
-        Tail grown = earlyFold == null && canGrow(full) ? full.grown(grownBytes(full)) : null;
+        Tail grown = canGrow(full) ? full.grown(grownBytes(full)) : null;
         if (grown != null) {
             tail = grown;
         } else {

@@ -1,17 +1,21 @@
 package dev.hawser.client.copy;
 
+import java.lang.ref.WeakReference;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** The fold of a tail as far as it had got, on another thread, while the loop goes on appending. */
 final class EarlyFold implements Runnable {
-    private final Tail tail;
+    /** The helper is the application's, and may be stuck. What waits for it must not keep an old copy alive. */
+    private final WeakReference<Tail> tail;
+
     private final int length;
     private volatile @Nullable Pages pages;
+    private volatile boolean over;
 
     private EarlyFold(Tail tail) {
-        this.tail = tail;
+        this.tail = new WeakReference<>(tail);
         length = tail.length();
     }
 
@@ -20,14 +24,28 @@ final class EarlyFold implements Runnable {
         try {
             helper.execute(fold);
         } catch (RejectedExecutionException fullOrShutDown) {
-            // It never gets done, and the loop folds when the tail is full.
+            fold.over = true;
         }
         return fold;
     }
 
     @Override
     public void run() {
-        pages = tail.fold(length);
+        Tail wanted = tail.get();
+        if (wanted != null) {
+            pages = wanted.fold(length);
+        }
+        over = true;
+    }
+
+    /** Says that the loop has gone on without it. */
+    void abandon() {
+        tail.clear();
+    }
+
+    /** Tells whether the helper has got to it, or has refused it. */
+    boolean isOver() {
+        return over;
     }
 
     /** Returns how much of the tail it covers. */
@@ -35,9 +53,9 @@ final class EarlyFold implements Runnable {
         return length;
     }
 
-    /** Returns the result, or null until there is one. */
+    /** Returns the result, or null if there is none for this tail. */
     @Nullable
-    Pages pages() {
-        return pages;
+    Pages pagesOf(Tail current) {
+        return current.equals(tail.get()) ? pages : null;
     }
 }

@@ -39,7 +39,6 @@ public final class Calls {
     public Calls(
             Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids, Requests requests) {
         this.loop = loop;
-
         this.connection = connection;
         this.shortcuts = shortcuts;
         this.views = views;
@@ -82,7 +81,6 @@ public final class Calls {
         }
         stages.enter(call, Stage.COMMITTED);
         call.commitTime = committed.time();
-
         call.tellDurable();
         if (ViewWaits.holds(views.latest(), call)) {
             endInView(List.of(call));

@@ -76,7 +76,19 @@ class ContentsTest {
             }
         }
 
-        assertThat(folds).isGreaterThan(10);
+        assertThat(folds).isGreaterThan(5);
+    }
+
+    @Test
+    void aHelperThatIsStuckIsGivenNoMoreFolds() {
+        for (int frame = 1; frame <= 2_000; frame++) {
+            for (int i = 0; i < 20; i++) {
+                apply(randomChange(keyOf(random.nextInt(3_000)), 5));
+            }
+            editor.freeze();
+        }
+
+        assertThat(helperTasks).hasSize(1);
     }
 
     @Test
