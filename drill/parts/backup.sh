@@ -30,5 +30,5 @@ step "An application of the old cluster is told"
 sees "not the cluster" cat clerk.log
 [[ $(hawser get clerk/left tallies last | jq .number) == "$left" ]]
 
-start_bench --warmup 0s --duration 2s # It first audits the data that it finds.
+start_bench --warmup 15s --duration 2s # It first audits the data that it finds.
 await_verdict
