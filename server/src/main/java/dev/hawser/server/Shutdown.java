@@ -19,7 +19,6 @@ final class Shutdown {
     private final @Nullable LocalReplicas replicas;
     private final @Nullable Gateway gateway;
     private final Runnable fallSilent;
-
     private final CompletableFuture<Void> halted = new CompletableFuture<>();
     private @Nullable CompletableFuture<Void> drained;
     private volatile boolean begun;

@@ -72,7 +72,7 @@ public final class ServerMain {
                 () -> {
                     try {
                         Logging.silently(WarmUp::run);
-                    } catch (Exception harmless) {
+                    } catch (Exception | AssertionError harmless) {
                         log.warn("The warm-up failed, so this server's first commits will be slow", harmless);
                     }
                 },

@@ -140,6 +140,7 @@ public final class Resolver {
             if (fenced.finding() == ToLane.Finding.COMMITTED) {
                 conclude(new Outcome(Resolution.COMMITTED, fenced.time()));
             } else if (fenced.finding() == ToLane.Finding.TAKEN) {
+                // Only an adopter hears this, and to it any answer but "aborted" is a no.
                 conclude(new Outcome(Resolution.EXPIRED, 0));
             } else {
                 anyExpired |= fenced.finding() == ToLane.Finding.EXPIRED;

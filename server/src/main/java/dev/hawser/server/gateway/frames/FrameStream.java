@@ -25,7 +25,6 @@ public final class FrameStream {
     private static final long FAR_BEHIND_MICROS = Micros.ofMillis(10);
 
     private final Routes routes;
-
     private final Outlet outlet;
     private final Counts counts;
     private final ShareSet open = new ShareSet();
@@ -62,7 +61,6 @@ public final class FrameStream {
             List<OpenShare> shares,
             boolean watches) {
         this.routes = routes;
-
         this.outlet = outlet;
         this.counts = counts;
         this.view = view;

@@ -76,7 +76,6 @@ public final class ClaimTable<H> {
 
     /** Removes all that the holder holds, given the claims that it was added with. */
     public void remove(List<Claim> claims, H holder) {
-
         for (Claim claim : claims) {
             OfShare<H> share = shares.get(claim.share());
             if (share == null) {

@@ -30,7 +30,7 @@ public final class Prepared {
         this.earliestTime = proposal;
 
         id = AttemptId.of(attempt);
-        stakes = new Stakes(attempt);
+        stakes = new Stakes(this.attempt);
         claims = withoutCoveredReads(Claim.of(attempt));
         writes = !attempt.writesNothing();
     }

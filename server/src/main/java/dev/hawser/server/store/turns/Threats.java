@@ -25,7 +25,6 @@ final class Threats {
     /** Returns the older turn that the attempt must give way to, or null. */
     @Nullable
     Obstacle olderTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
-
         ClaimTable<Seniority> rivals = own != null && own.hasBeenGranted() ? queues.grantedClaims : queues.allClaims;
         var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
         Obstacle spoiled = null;

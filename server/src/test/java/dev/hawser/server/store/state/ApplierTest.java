@@ -4,6 +4,7 @@ import static dev.hawser.server.store.state.ScriptedGroup.SHARE;
 import static dev.hawser.server.store.state.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
@@ -19,6 +20,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -147,6 +149,24 @@ class ApplierTest {
                         Collections.nCopies(110, new Change.Add(A, 1)).toArray())),
                 Denial.Reason.BLOCKED);
         assertThat(group.prepare(group.attempt(new Change.Add(A, -50)))).isInstanceOf(Vote.Yes.class);
+    }
+
+    /** An outage can keep thousands undecided, each from another batch. */
+    @Test
+    void aPreparedAttemptDoesNotKeepItsBatchAlive() {
+        ByteWriter out = Batch.header(10, 0, new ByteWriter());
+        new Command.Validate(List.of(1, 2), group.attempt(put(A)), false).write(out);
+        var batch = new WeakReference<>(applyAndReturn(out.takeArray()));
+
+        System.gc();
+
+        assertThat(batch.get()).isNull();
+        assertDenied(group.prepare(group.attempt(put(A))), Denial.Reason.BLOCKED);
+    }
+
+    private byte[] applyAndReturn(byte[] batch) {
+        Applier.apply(group.state(), 1, Batch.decode(batch));
+        return batch;
     }
 
     @Test
