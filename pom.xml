@@ -50,13 +50,6 @@
       </dependency>
       <dependency>
         <groupId>dev.hawser</groupId>
-        <artifactId>hawser-kernel</artifactId>
-        <version>${project.version}</version>
-        <type>test-jar</type>
-        <scope>test</scope>
-      </dependency>
-      <dependency>
-        <groupId>dev.hawser</groupId>
         <artifactId>hawser-net</artifactId>
         <version>${project.version}</version>
       </dependency>

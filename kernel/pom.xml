@@ -10,26 +10,4 @@
 
   <artifactId>hawser-kernel</artifactId>
   <description>What clients and servers share: keys, objects, writes and the wire format</description>
-
-  <build>
-    <plugins>
-      <!-- What other modules' tests share. It is made even if tests are skipped, as those modules ask for it all the same. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-            <configuration>
-              <skip>false</skip>
-              <includes>
-                <include>dev/hawser/kernel/testing/**</include>
-              </includes>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -18,11 +18,6 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-kernel</artifactId>
-      <type>test-jar</type>
-    </dependency>
-    <dependency>
-      <groupId>dev.hawser</groupId>
       <artifactId>hawser-net</artifactId>
     </dependency>
     <dependency>

@@ -19,7 +19,7 @@ import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.testing.ManualLoop;
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;

@@ -1,6 +1,7 @@
 package dev.hawser.server.host.warmup;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
@@ -9,7 +10,7 @@ import dev.hawser.server.admin.Usage;
 import java.util.Map;
 
 /** One toy server's world. All its loops are the same one, and the receivers are those of the whole toy cluster. */
-record ToyWorld(int self, ToyLoop loop, Disk disk, Map<Mailbox, Mesh.Receiver> receivers) implements World, Mesh {
+record ToyWorld(int self, ManualLoop loop, Disk disk, Map<Mailbox, Mesh.Receiver> receivers) implements World, Mesh {
     private static final long LATENCY_MICROS = 200;
 
     @Override

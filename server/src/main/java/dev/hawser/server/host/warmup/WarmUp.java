@@ -1,6 +1,6 @@
 package dev.hawser.server.host.warmup;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
@@ -20,11 +20,11 @@ public final class WarmUp {
     private static final int SERVERS = 3;
     private static final int GROUPS = 2;
     private static final int ROUNDS = 40;
-    private static final long ROUND_MICROS = Micros.ofMillis(5);
-    private static final long STEP_MICROS = Micros.ofSeconds(1);
+    private static final long ROUND_MILLIS = 5;
+    private static final long STEP_MILLIS = 1_000;
     private static final List<String> SHARES = List.of("a", "b");
 
-    private final ToyLoop loop = new ToyLoop();
+    private final ManualLoop loop = new ManualLoop();
     private final List<Server> servers = new ArrayList<>();
 
     private WarmUp() {}
@@ -48,21 +48,21 @@ public final class WarmUp {
             ServerSettings settings = ServerSettings.of(member, List.of()).withReplication(ReplicationSettings.tiny());
             servers.add(Server.start(settings, world, Authenticator.ALLOW_ALL));
         }
-        loop.runFor(2 * STEP_MICROS);
+        loop.passMillis(2 * STEP_MILLIS);
     }
 
     private int play() {
         var mover = new ToyProcess(loop, servers.get(0), 1);
         var stayer = new ToyProcess(loop, servers.get(1), 2);
-        loop.runFor(ROUND_MICROS);
+        loop.passMillis(ROUND_MILLIS);
         mover.open(SHARES);
         stayer.open(SHARES);
-        loop.runFor(STEP_MICROS);
+        loop.passMillis(STEP_MILLIS);
         work(0, mover, stayer);
 
         var moved = new ToyProcess(loop, servers.get(2), mover);
         servers.get(0).stop();
-        loop.runFor(STEP_MICROS);
+        loop.passMillis(STEP_MILLIS);
         work(ROUNDS, moved, stayer);
         return moved.commits();
     }
@@ -71,7 +71,7 @@ public final class WarmUp {
         for (int round = firstRound; round < firstRound + ROUNDS; round++) {
             one.work(round);
             other.work(round);
-            loop.runFor(ROUND_MICROS);
+            loop.passMillis(ROUND_MILLIS);
         }
     }
 }

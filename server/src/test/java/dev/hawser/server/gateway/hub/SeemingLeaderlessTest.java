@@ -2,8 +2,8 @@ package dev.hawser.server.gateway.hub;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.testing.ManualLoop;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ClusterClock;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.testing.ManualLoop;
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToHub;

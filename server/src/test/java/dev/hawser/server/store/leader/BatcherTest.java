@@ -3,7 +3,7 @@ package dev.hawser.server.store.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.testing.ManualLoop;
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.server.store.GroupContext;

@@ -1,14 +1,11 @@
-package dev.hawser.kernel.testing;
+package dev.hawser.kernel.runtime;
 
-import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.runtime.Timer;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** A loop whose clock moves only when a test says so. Other modules' tests get it from the kernel's test jar. */
+/** A loop on the caller's thread, whose clock moves only when it is told to. Tests run on it, and a server's warm-up. */
 public final class ManualLoop implements Loop {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atMicros).thenComparingLong(Task::number));
