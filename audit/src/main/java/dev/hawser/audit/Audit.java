@@ -129,6 +129,7 @@ final class Audit {
         ClusterPlan plan = ClusterPlan.servers(layout.servers())
                 .replicas(layout.replicas())
                 .groups(layout.groups())
+                .zones(layout.zones())
                 .setting("threads.store", "2")
                 .setting("threads.gateway", "1")
                 .jvmOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")

@@ -72,6 +72,12 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--groups", description = "Its groups at the start, over which six shares are dealt.")
     private int groups = 5;
 
+    @Option(
+            names = "--zones",
+            description =
+                    "Deals its servers evenly to 3 or more zones. Kills, freezes and cuts then take a whole zone.")
+    private int zones;
+
     @Option(names = "--secure", description = "Gives the local cluster TLS and tokens, and tries the rights.")
     private boolean secure;
 
@@ -114,6 +120,10 @@ public final class AuditCommand implements Callable<Integer> {
         if (replicas != 3 && replicas != 5) {
             throw new IllegalArgumentException("--replicas must be 3 or 5.");
         }
+        Layout layout = new Layout(Math.max(servers, replicas), replicas, groups, zones, secure);
+        if (zones != 0 && (zones < 3 || layout.servers() % zones != 0)) {
+            throw new IllegalArgumentException("--zones must be at least 3, and divide the number of servers.");
+        }
         if (keep != null && Files.exists(keep)) {
             throw new IllegalArgumentException(keep + " exists. Name a new folder.");
         }
@@ -126,7 +136,7 @@ public final class AuditCommand implements Callable<Integer> {
         try (Recorder recorder = new Recorder(folder, "master")) {
             Audit audit = new Audit(settings, folder, recorder, out);
             if (addresses == null) {
-                audit.runLocally(new Layout(Math.max(servers, replicas), replicas, groups, secure));
+                audit.runLocally(layout);
             } else {
                 String prefix = "audit/" + UUID.randomUUID() + "/";
                 audit.runAgainst(new Endpoint(addresses, prefix, trust, tokenFile));

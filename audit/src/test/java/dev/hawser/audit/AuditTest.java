@@ -36,13 +36,18 @@ class AuditTest {
                 Duration.ofMinutes(2));
         StringWriter diary = new StringWriter();
         try (Recorder recorder = new Recorder(folder, "master")) {
-            new Audit(settings, folder, recorder, new PrintWriter(diary)).runLocally(new Layout(3, 3, 5, false));
+            new Audit(settings, folder, recorder, new PrintWriter(diary)).runLocally(new Layout(3, 3, 5, 0, false));
         }
 
         Verdict verdict = Judge.judge(Recorder.readAll(folder));
 
         assertThat(verdict.broken()).as("%s%n%s", diary, verdict).isSubsetOf(TIMED);
-        assertThat(List.of(Promise.NEVER_LOST, Promise.CATCHES_UP, Promise.ONE_SLOT, Promise.WATCHED_COMMITS))
+        assertThat(List.of(
+                        Promise.NEVER_LOST,
+                        Promise.CATCHES_UP,
+                        Promise.ONE_SLOT,
+                        Promise.WATCHED_COMMITS,
+                        Promise.ONE_USE))
                 .allMatch(promise -> verdict.exercised(promise) > 0);
     }
 }

@@ -18,8 +18,8 @@ record Block(
     /** The key that surveys read in one block and write in another. */
     static final String NOTE = "note";
 
-    /** The key that inspections update under a guard. */
-    static final String SEAL = "seal";
+    /** The key that inspections update under a guard. Like all other keys it sorts before the slots, outside their scans. */
+    static final String SEAL = "customs-seal";
 
     static Block of(int number, Share share) {
         return new Block(

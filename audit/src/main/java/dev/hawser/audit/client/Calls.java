@@ -62,6 +62,16 @@ final class Calls {
         note(Verb.PUT, block, key, Box.text(box));
     }
 
+    void sign(Block block) {
+        put(block, Step.RECEIPT + stamp, tx().id().toString());
+    }
+
+    void receipts(Block block) {
+        block.slots()
+                .scan(context, Step.RECEIPT, Step.slot(0), Integer.MAX_VALUE)
+                .forEach((key, box) -> note(Verb.GET, block, key, Box.text(box)));
+    }
+
     void delete(Block block, String key) {
         block.slots().delete(tx(), key);
         note(Verb.DELETE, block, key, "");

@@ -39,6 +39,15 @@ final class Clerk {
     }
 
     Result run(Job job, long seed, TransactionId id, Duration deadline) {
+        return run(job, seed, id, id.toString(), deadline);
+    }
+
+    /** Runs a transaction under an id that others use too. */
+    Result runAsRival(long seed, TransactionId id, Duration deadline) {
+        return run(Job.SIGN, seed, id, id + Event.USE_MARK + client + '.' + runs.incrementAndGet(), deadline);
+    }
+
+    private Result run(Job job, long seed, TransactionId id, String recordedId, Duration deadline) {
         TransactionOptions options =
                 TransactionOptions.labelled(job.name()).withId(id).withDeadline(deadline);
         if (Math.floorMod(seed, 3) == 0) {
@@ -46,13 +55,13 @@ final class Clerk {
             options = options.untilDurable();
         }
         boolean disconnected = hawser.state() == ConnectionState.DISCONNECTED;
-        recorder.add(new Event.Began(
-                id.toString(), client, job.name(), System.nanoTime(), deadline.toNanos(), disconnected));
+        recorder.add(
+                new Event.Began(recordedId, client, job.name(), System.nanoTime(), deadline.toNanos(), disconnected));
         Event.Ended ended;
         try {
-            ended = describe(hawser.tryTransact(options, tx -> body(job, seed, tx)));
+            ended = describe(recordedId, hawser.tryTransact(options, tx -> body(recordedId, job, seed, tx)));
         } catch (Job.GaveUp e) {
-            ended = uncommitted(id, Result.THREW, "");
+            ended = uncommitted(recordedId, Result.THREW, "");
         }
         recorder.add(ended);
         return ended.result();
@@ -73,7 +82,7 @@ final class Clerk {
         return result;
     }
 
-    private String body(Job job, long seed, Transaction tx) {
+    private String body(String recordedId, Job job, long seed, Transaction tx) {
         Random dice = new Random(seed);
         List<Block> shuffled = new ArrayList<>(blocks);
         Collections.shuffle(shuffled, dice);
@@ -83,14 +92,14 @@ final class Clerk {
             job.run(calls, shuffled, dice);
             return stamp;
         } finally {
-            recorder.add(new Event.Ran(tx.id().toString(), stamp, System.nanoTime(), tx.snapshotTime(), calls.steps()));
+            recorder.add(new Event.Ran(recordedId, stamp, System.nanoTime(), tx.snapshotTime(), calls.steps()));
         }
     }
 
-    private Event.Ended describe(Outcome<String> outcome) {
+    private Event.Ended describe(String recordedId, Outcome<String> outcome) {
         if (outcome instanceof Outcome.Committed<String> committed) {
             return new Event.Ended(
-                    outcome.id().toString(),
+                    recordedId,
                     System.nanoTime(),
                     Result.COMMITTED,
                     "",
@@ -98,14 +107,14 @@ final class Clerk {
                     committed.inView(),
                     hawser.snapshot().time());
         } else if (outcome instanceof Outcome.Aborted<String> aborted) {
-            return uncommitted(outcome.id(), Result.ABORTED, aborted.reason().name());
+            return uncommitted(recordedId, Result.ABORTED, aborted.reason().name());
         } else if (outcome instanceof Outcome.Refused<String> refused) {
-            return uncommitted(outcome.id(), Result.REFUSED, refused.reason() + ": " + refused.message());
+            return uncommitted(recordedId, Result.REFUSED, refused.reason() + ": " + refused.message());
         }
-        return uncommitted(outcome.id(), Result.UNKNOWN, "");
+        return uncommitted(recordedId, Result.UNKNOWN, "");
     }
 
-    private static Event.Ended uncommitted(TransactionId id, Result result, String reason) {
-        return new Event.Ended(id.toString(), System.nanoTime(), result, reason, 0, false, 0);
+    private static Event.Ended uncommitted(String recordedId, Result result, String reason) {
+        return new Event.Ended(recordedId, System.nanoTime(), result, reason, 0, false, 0);
     }
 }

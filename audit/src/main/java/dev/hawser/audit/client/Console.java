@@ -38,6 +38,7 @@ public final class Console {
 
     private final String name;
     private final Endpoint endpoint;
+    private final Path folder;
     private final Recorder recorder;
     private final Random seeds;
     private final boolean rush;
@@ -46,10 +47,11 @@ public final class Console {
     private volatile boolean working = true;
     private volatile @Nullable TransactionId inFlight;
 
-    private Console(String name, Endpoint endpoint, Recorder recorder, long seed, boolean rush) {
+    private Console(String name, Endpoint endpoint, Path folder, long seed, boolean rush) throws IOException {
         this.name = name;
         this.endpoint = endpoint;
-        this.recorder = recorder;
+        this.folder = folder;
+        this.recorder = new Recorder(folder, name);
         this.seeds = new Random(seed);
         this.rush = rush;
     }
@@ -70,8 +72,8 @@ public final class Console {
             Runtime.getRuntime().halt(1);
         });
         Endpoint endpoint = Endpoint.fromArguments(List.of(arguments).subList(4, arguments.length));
-        Recorder recorder = new Recorder(Path.of(arguments[1]), arguments[0]);
-        new Console(arguments[0], endpoint, recorder, Long.parseLong(arguments[2]), Boolean.parseBoolean(arguments[3]))
+        Path folder = Path.of(arguments[1]);
+        new Console(arguments[0], endpoint, folder, Long.parseLong(arguments[2]), Boolean.parseBoolean(arguments[3]))
                 .run();
         System.exit(0);
     }
@@ -86,6 +88,7 @@ public final class Console {
             boolean hasty = n % 2 == 0;
             repeat("worker", dice -> work(main, clerk, hasty, dice));
         }
+        repeat("rival", new Rival(main, clerk, folder.resolve("ids"))::useAnId);
         Onlooker onlooker = new Onlooker(main, name + "/w", recorder);
         repeat("onlooker", dice -> look(onlooker, blocks, dice));
         watch(main, onlooker, blocks);

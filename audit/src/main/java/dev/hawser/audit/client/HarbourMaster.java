@@ -82,14 +82,16 @@ public final class HarbourMaster {
         }
     }
 
-    /** Resolves every transaction whose caller never learned its outcome, and a sample of the others. */
+    /** Resolves every transaction whose caller never learned its outcome, every id that rivals used, and a sample of the others. */
     public void resolve(List<Event> events) {
         Set<String> open = new LinkedHashSet<>();
         List<String> known = new ArrayList<>();
         for (Event event : events) {
             if (event instanceof Event.Began began) {
                 open.add(began.id());
-            } else if (event instanceof Event.Ended ended && ended.result() != Result.UNKNOWN) {
+            } else if (event instanceof Event.Ended ended
+                    && ended.result() != Result.UNKNOWN
+                    && !ended.id().contains(Event.USE_MARK)) {
                 open.remove(ended.id());
                 known.add(ended.id());
             }
@@ -97,8 +99,11 @@ public final class HarbourMaster {
         Collections.shuffle(known, new Random(known.size()));
         open.addAll(known.subList(0, Math.min(known.size(), KNOWN_OUTCOMES_TO_RESOLVE)));
 
-        Deque<TransactionId> waiting =
-                new ArrayDeque<>(open.stream().map(TransactionId::parse).toList());
+        Deque<TransactionId> waiting = new ArrayDeque<>(open.stream()
+                .map(Event::transactionId)
+                .distinct()
+                .map(TransactionId::parse)
+                .toList());
         try (Hawser hawser = connect()) {
             long progressNanos = System.nanoTime();
             while (!waiting.isEmpty() && System.nanoTime() - progressNanos < patience.toNanos()) {

@@ -166,6 +166,20 @@ enum Job {
         }
     },
 
+    /** Leaves receipts, by which the final state tells the uses of one id apart. Two uses may have no share in common. */
+    SIGN(0) {
+        @Override
+        void run(Calls calls, List<Block> blocks, Random dice) {
+            for (Block block : blocks.subList(0, 1 + dice.nextInt(3))) {
+                calls.sign(block);
+                calls.add(block, Step.TALLY, 1);
+            }
+            if (dice.nextBoolean()) {
+                SHUFFLE.run(calls, blocks, dice);
+            }
+        }
+    },
+
     STOCK(0) {
         @Override
         void run(Calls calls, List<Block> blocks, Random dice) {
@@ -173,6 +187,7 @@ enum Job {
                 calls.put(blocks.get(n % Step.SHARES), Step.slot(n / Step.SHARES), "C" + n);
             }
             blocks.forEach(block -> calls.add(block, Block.CRANES, Step.COUNTER_LIMIT / 2));
+            blocks.forEach(block -> calls.put(block, Block.SEAL, "S0"));
         }
     };
 

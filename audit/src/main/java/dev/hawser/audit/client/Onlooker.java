@@ -10,6 +10,7 @@ import dev.hawser.audit.record.Event.Occasion;
 import dev.hawser.audit.record.Recorder;
 import dev.hawser.audit.record.Step;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -57,7 +58,8 @@ final class Onlooker {
             block.slots().changedKeys(changes).forEach(key -> changed.add(block.number() + "/" + key));
         }
         List<Event.Told> commits = changes.commits().stream()
-                .map(commit -> new Event.Told(commit.id().toString(), commit.time()))
+                .map(commit ->
+                        new Event.Told(commit.id().toString(), commit.time(), commit.visibleFrom(), commit.isLate()))
                 .toList();
         Event.Viewed view = read(snapshot, blocks, Occasion.WATCHED, System.nanoTime(), freshNanos(snapshot));
         recorder.add(new Event.Delivered(view, changes.isCatchUp(), commits, changed));
@@ -77,7 +79,7 @@ final class Onlooker {
         Set<Integer> doubted = new TreeSet<>();
         for (Block block : blocks) {
             shares.add(block.number());
-            List<Runnable> reads = List.of(
+            List<Runnable> reads = new ArrayList<>(List.of(
                     () -> calls.scan(block, 0, Step.SLOTS, Step.SLOTS),
                     () -> calls.get(block, Step.HEADER),
                     () -> calls.get(block, Block.NOTE),
@@ -86,7 +88,10 @@ final class Onlooker {
                     () -> calls.count(block, Block.CRANES),
                     () -> calls.count(block, Block.WAITING),
                     () -> calls.queue(block),
-                    () -> calls.order(block));
+                    () -> calls.order(block)));
+            if (occasion == Occasion.FINAL) {
+                reads.add(() -> calls.receipts(block));
+            }
             for (Runnable read : reads) {
                 try {
                     read.run();

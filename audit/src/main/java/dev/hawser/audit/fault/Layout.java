@@ -1,4 +1,4 @@
 package dev.hawser.audit.fault;
 
-/** The shape of a local cluster at its start. */
-public record Layout(int servers, int replicas, int groups, boolean secured) {}
+/** The shape of a local cluster at its start. With 0 zones its servers have none. */
+public record Layout(int servers, int replicas, int groups, int zones, boolean secured) {}

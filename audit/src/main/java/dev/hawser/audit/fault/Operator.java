@@ -1,21 +1,32 @@
 package dev.hawser.audit.fault;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.audit.client.Endpoint;
 import dev.hawser.audit.client.Waits;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Topic;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the cluster orders, and records whether what should follow does so within the patience. */
-record Operator(Endpoint endpoint, Diary diary, Duration patience) {
+record Operator(Endpoint endpoint, Zones zones, Diary diary, Duration patience) {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
     void order(String command, String arguments) {
         expect(command + " " + arguments, () -> admin(command, arguments) != null);
-        Waits.sleep(2000);
-        expect("settling after " + command, this::isSettled);
+        long orderedNanos = System.nanoTime();
+        while (System.nanoTime() - orderedNanos < Duration.ofSeconds(2).toNanos()) {
+            inspect();
+            Waits.sleep(300);
+        }
+        expect("settling after " + command, () -> inspect().path("settled").asBoolean());
     }
 
     boolean expect(String what, Supplier<Boolean> isDone) {
@@ -29,9 +40,15 @@ record Operator(Endpoint endpoint, Diary diary, Duration patience) {
         return done;
     }
 
-    private boolean isSettled() {
-        String status = admin("status", "{}");
-        return status != null && status.replaceAll("\\s", "").contains("\"settled\":true");
+    /** Returns the status, which is empty if none came, and records where it puts the replicas. */
+    JsonNode inspect() {
+        try {
+            JsonNode status = JSON.readTree(Objects.requireNonNullElse(admin("status", "{}"), "{}"));
+            zones.check(status);
+            return status;
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private @Nullable String admin(String command, String arguments) {

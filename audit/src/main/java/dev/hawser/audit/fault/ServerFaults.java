@@ -22,6 +22,7 @@ public final class ServerFaults {
         FREEZE,
         CUT,
         ONE_WAY_CUT,
+        BROKEN_PATH,
         BRIDGE,
         SHATTER,
         LOSE_MAJORITY,
@@ -37,6 +38,8 @@ public final class ServerFaults {
         TWIN
     }
 
+    private static final Duration LONGEST_STOP = Duration.ofSeconds(18);
+
     private final LocalCluster cluster;
     private final Network network;
     private final Operator operator;
@@ -44,6 +47,7 @@ public final class ServerFaults {
     private final Random dice;
     private final List<ServerProcess> servers;
     private final int minority;
+    private final boolean zoned;
     private int groups;
 
     public ServerFaults(
@@ -56,11 +60,12 @@ public final class ServerFaults {
             Duration patience) {
         this.cluster = cluster;
         this.network = network;
-        this.operator = new Operator(endpoint, diary, patience);
+        this.operator = new Operator(endpoint, new Zones(cluster, layout, diary), diary, patience);
         this.diary = diary;
         this.dice = dice;
         this.servers = new ArrayList<>(cluster.servers());
         this.minority = layout.replicas() / 2;
+        this.zoned = layout.zones() > 0;
         this.groups = layout.groups();
     }
 
@@ -70,11 +75,12 @@ public final class ServerFaults {
         Collections.shuffle(servers, dice);
         String name = kind + " " + names(servers);
         switch (kind) {
-            case KILL -> loseMinority(name, () -> few().forEach(ServerProcess::kill));
-            case FREEZE -> loseMinority(name, () -> few().forEach(ServerProcess::freeze));
-            case CUT -> loseMinority(name, () -> network.cut(names(few()), names(rest())));
+            case KILL -> loseMinority(name, lost -> lost.forEach(ServerProcess::kill));
+            case FREEZE -> loseMinority(name, lost -> lost.forEach(ServerProcess::freeze));
+            case CUT -> loseMinority(name, this::cutOff);
             case ONE_WAY_CUT -> fault(name, this::cutOneWay);
-            case BRIDGE -> fault(name, this::leaveOneBridge);
+            case BROKEN_PATH -> breakPaths(name, servers.subList(0, 1), servers.subList(1, 2), dice.nextBoolean());
+            case BRIDGE -> breakPaths(name, few(), servers.subList(minority + 1, servers.size()), true);
             case SHATTER -> fault(name, () -> shatter(name));
             case LOSE_MAJORITY -> fault(name, () -> loseMajority(name));
             case STRAND -> fault(name, this::strand);
@@ -88,12 +94,16 @@ public final class ServerFaults {
             case GROW -> diary.during(Condition.PLANNED_CHANGE, name, this::grow);
             case ROLLING_RESTART -> diary.during(Condition.PLANNED_CHANGE, name, this::restartEach);
         }
-        return mend(name);
+        boolean whole = mend(name);
+        operator.inspect();
+        return whole;
     }
 
     /** Kills a server, adds a new one and removes the dead one. No proxies lead to the new one, so this comes last. */
     public void replaceServer() {
-        ServerProcess dead = servers.remove(dice.nextInt(servers.size()));
+        // The zones are of one size, so the next server is dealt to the first one's.
+        ServerProcess dead = zoned ? cluster.server(1) : servers.get(dice.nextInt(servers.size()));
+        servers.remove(dead);
         String name = "replacing " + Network.server(dead.id());
         diary.during(Condition.ONE_SERVER_LOST, name, () -> {
             dead.kill();
@@ -103,8 +113,8 @@ public final class ServerFaults {
             operator.order("remove", "{\"server\": " + dead.id() + "}");
         });
         // Only if the newcomer really took the dead one's place does the cluster survive another loss.
-        diary.during(Condition.ONE_SERVER_LOST, "KILL after " + name, () -> {
-            few().forEach(ServerProcess::kill);
+        diary.during(loss(), "KILL after " + name, () -> {
+            dispensable().forEach(ServerProcess::kill);
             Waits.sleep(12_000);
         });
         mend(name);
@@ -116,10 +126,17 @@ public final class ServerFaults {
         hold();
     }
 
-    /** One server still reaches both sides. */
-    private void leaveOneBridge() {
-        network.cut(names(few()), names(servers.subList(minority + 1, servers.size())));
-        hold();
+    /** Some server still reaches both sides. The span outlasts the cut, as the bytes that it held back then arrive late. */
+    private void breakPaths(String name, List<ServerProcess> side, List<ServerProcess> otherSide, boolean bothWays) {
+        diary.during(Condition.PATH_BROKEN, name + (bothWays ? "" : ", one way"), () -> {
+            network.cutOneWay(names(side), names(otherSide));
+            if (bothWays) {
+                network.cutOneWay(names(otherSide), names(side));
+            }
+            hold();
+            network.heal(names(side), names(otherSide));
+            Waits.sleep(1000);
+        });
     }
 
     private void shatter(String name) {
@@ -165,7 +182,14 @@ public final class ServerFaults {
 
     private void restartEach() {
         for (ServerProcess server : servers) {
+            long askedNanos = System.nanoTime();
             server.stop();
+            Duration took = Duration.ofNanos(System.nanoTime() - askedNanos);
+            diary.add(new Event.Probed(
+                    Topic.STOPS,
+                    server.toString(),
+                    "in time",
+                    took.compareTo(LONGEST_STOP) <= 0 ? "in time" : took.toString()));
             server.start();
             server.awaitReady();
         }
@@ -200,11 +224,29 @@ public final class ServerFaults {
                 .toList());
     }
 
-    private void loseMinority(String name, Runnable loss) {
-        diary.during(Condition.ONE_SERVER_LOST, name, () -> {
-            loss.run();
+    private void loseMinority(String name, Consumer<List<ServerProcess>> lose) {
+        diary.during(loss(), name, () -> {
+            lose.accept(dispensable());
             hold();
         });
+    }
+
+    private Condition loss() {
+        return zoned ? Condition.ONE_ZONE_LOST : Condition.ONE_SERVER_LOST;
+    }
+
+    /** Returns the most that the cluster must do without: a whole zone, if it has zones. */
+    private List<ServerProcess> dispensable() {
+        String zone = servers.get(0).zone();
+        return zoned
+                ? servers.stream().filter(server -> server.zone().equals(zone)).toList()
+                : few();
+    }
+
+    private void cutOff(List<ServerProcess> lost) {
+        network.cut(
+                names(lost),
+                names(servers.stream().filter(server -> !lost.contains(server)).toList()));
     }
 
     /** The span takes in the mending, as nothing is promised about service until that is done. */

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A record, sorted into transactions, views and the rest. */
 final class History {
     final Map<String, Work> works = new LinkedHashMap<>();
+    final Map<String, SharedId> sharedIds = new LinkedHashMap<>();
     final List<Event.Viewed> views;
     final List<Event.Delivered> deliveries;
     final List<Event.Span> spans;
@@ -24,9 +26,13 @@ final class History {
         only(events, Event.Began.class).forEach(began -> works.put(began.id(), new Work(began)));
         only(events, Event.Ran.class).forEach(ran -> work(ran.id()).runs.add(ran));
         only(events, Event.Ended.class).forEach(ended -> work(ended.id()).ended = ended);
+        gatherSharedIds(only(events, Event.Viewed.class));
         for (Event.Resolved resolved : only(events, Event.Resolved.class)) {
+            SharedId shared = sharedIds.get(resolved.id());
             // An id can be resolved before its transaction begins, and the process be killed in between.
-            if (works.containsKey(resolved.id())) {
+            if (shared != null) {
+                shared.add(resolved);
+            } else if (works.containsKey(resolved.id())) {
                 work(resolved.id()).resolutions.add(resolved);
             }
         }
@@ -46,6 +52,29 @@ final class History {
 
     Work work(String id) {
         return Objects.requireNonNull(works.get(id), id);
+    }
+
+    /** Returns the call that the cluster means by an id. */
+    @Nullable
+    Work holderOf(String transactionId) {
+        SharedId shared = sharedIds.get(transactionId);
+        return shared == null ? works.get(transactionId) : shared.holder();
+    }
+
+    private void gatherSharedIds(List<Event.Viewed> looks) {
+        works.values().stream()
+                .filter(Work::sharesItsId)
+                .forEach(use -> sharedIds
+                        .computeIfAbsent(Event.transactionId(use.id()), id -> new SharedId())
+                        .uses
+                        .add(use));
+        looks.stream()
+                .flatMap(view -> view.steps().stream())
+                .filter(SharedId::isReceipt)
+                .forEach(receipt -> {
+                    String id = receipt.text().substring(0, receipt.text().indexOf('@'));
+                    Objects.requireNonNull(sharedIds.get(id), id).receipts.add(Model.objectOf(receipt));
+                });
     }
 
     List<Event.Span> spans(Event.Condition condition) {

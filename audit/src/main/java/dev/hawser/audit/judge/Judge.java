@@ -13,6 +13,7 @@ public final class Judge {
         Model model = Replay.judge(history, verdict);
         RealTime.judge(history, model, verdict);
         Outcomes.judge(history, verdict);
+        SharedId.judge(history, verdict);
         Views.judge(history, verdict);
         Watchers.judge(history, model, verdict);
         Service.judge(history, verdict);

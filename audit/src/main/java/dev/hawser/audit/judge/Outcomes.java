@@ -13,9 +13,7 @@ final class Outcomes {
     static void judge(History history, Verdict verdict) {
         Map<String, Integer> counts = new TreeMap<>();
         for (Work work : history.works.values()) {
-            String reason =
-                    work.ended == null ? "(killed)" : work.ended.reason().replaceAll(":.*", "");
-            counts.merge((work.told() + " " + reason).strip(), 1, Integer::sum);
+            counts.merge(work.ending(), 1, Integer::sum);
             List<Event.Resolved> answers = work.resolutions.stream()
                     .filter(r -> r.result() != Result.UNKNOWN)
                     .toList();

@@ -42,6 +42,10 @@ public enum Promise {
     ONE_OUTCOME(
             "4. An id has one outcome and one time", "resolves race with commits, and are repeated later", "answers"),
     ONCE("4. No commit is applied twice", "blind adds, sent again after reconnects, must sum up", "tallies read"),
+    ONE_USE(
+            "Of an id's uses at most one commits, and whole",
+            "all processes race with one id, and use it again later",
+            "ids"),
     CUT_OFF_READS(
             "5. A cut-off process reads on, and its age grows", "a client cut off from all gateways", "snapshots"),
     CUT_OFF_REFUSED("5. Its commits are refused", "the same", "tries"),
@@ -57,6 +61,10 @@ public enum Promise {
     COLLECTIONS(
             "Queues and lists keep the order of commits", "blind appends, inserts and moves; rival consumers", "reads"),
     WATCHED_COMMITS("A watcher gets every commit, once, in order", "slow watchers, failovers", "commits told"),
+    LATE_COMMITS(
+            "It gets a parked commit's true time, and is told that it is late",
+            "majorities lost while commits span groups",
+            "late commits told"),
     WATCHED_KEYS("Its changes cover all that differs", "the same, and catch-ups", "calls"),
     DEADLINE(
             "A transaction ends by its deadline",
@@ -66,10 +74,23 @@ public enum Promise {
             "Losing a minority fails no transaction",
             "kills, freezes, cuts, a server replaced; default deadline",
             "transactions"),
+    ZONE_FAILOVER(
+            "Losing a zone fails no transaction",
+            "all its servers killed, frozen or cut off; default deadline",
+            "transactions"),
+    ZONES(
+            "A group's replicas keep to different zones",
+            "the status after each fault, and throughout planned changes",
+            "looks"),
+    BYPASS(
+            "A broken path between servers fails no transaction",
+            "one path, one way or both, or all but those to one server; default deadline",
+            "transactions"),
     PLANNED_CHANGE(
             "A planned change fails no transaction",
             "rolling restarts, drains, new groups; default deadline",
             "transactions"),
+    STOPS("A server hands over and stops within 18 s", "rolling restarts", "stops"),
     RECOVERS("Clients resume by themselves", "after the last fault each must commit again", "processes"),
     OPERATIONS("The cluster mends as documented", "after each fault all servers must get ready", "waits"),
     TWINS("A twin exits, and its original lives", "a server is started from a running one's copied folder", "looks"),

@@ -6,9 +6,11 @@ import dev.hawser.audit.record.Event.Result;
 import dev.hawser.audit.record.Step;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,6 +23,8 @@ final class Service {
     private static final long RECONNECT_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long LONG_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int HOT_HANDOFFS_PER_SECOND = 20;
+    private static final Set<Condition> BEARABLE = EnumSet.of(
+            Condition.ONE_SERVER_LOST, Condition.ONE_ZONE_LOST, Condition.PATH_BROKEN, Condition.PLANNED_CHANGE);
 
     private final History history;
     private final Verdict verdict;
@@ -55,6 +59,8 @@ final class Service {
             case NO_MAJORITY -> checkNoCommits(Promise.MAJORITY, span);
             case FORGETFUL_MAJORITY -> checkNoCommits(Promise.CATCHES_UP, span);
             case ONE_SERVER_LOST -> checkNoFailures(Promise.FAILOVER, span);
+            case ONE_ZONE_LOST -> checkNoFailures(Promise.ZONE_FAILOVER, span);
+            case PATH_BROKEN -> checkNoFailures(Promise.BYPASS, span);
             case PLANNED_CHANGE -> checkNoFailures(Promise.PLANNED_CHANGE, span);
             case CLIENT_CUT_OFF -> checkCutOff(span);
             case RECOVERY -> verdict.check(Promise.RECOVERS, commitsOfTarget(span) > 0, span::toString);
@@ -75,7 +81,7 @@ final class Service {
                 boolean ranOutOfTime =
                         work.ended != null && List.of("CONFLICT", "IN_DOUBT").contains(work.ended.reason());
                 boolean failed = ranOutOfTime || work.told() == Result.REFUSED || work.told() == Result.UNKNOWN;
-                verdict.check(promise, !failed, () -> span + " " + work);
+                verdict.check(promise, !failed || work.lostItsId(), () -> span + " " + work);
             }
         }
     }
@@ -112,7 +118,7 @@ final class Service {
     private void noteFigures() {
         List<String> gaps = new ArrayList<>();
         for (Event.Span span : history.spans) {
-            if (span.condition() == Condition.ONE_SERVER_LOST || span.condition() == Condition.PLANNED_CHANGE) {
+            if (BEARABLE.contains(span.condition())) {
                 gaps.add(String.format(
                         "%s %.1f s",
                         span.target().replaceAll(" .*", ""),

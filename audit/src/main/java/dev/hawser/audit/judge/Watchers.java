@@ -10,19 +10,19 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Follows one watcher's calls. */
 final class Watchers {
-    /** A commit that was parked enters the log at a new time, seconds after it was sent. */
-    private static final long PARKED_MICROS = 1_000_000;
-
     private final History history;
     private final Model model;
     private final Verdict verdict;
     private final NavigableMap<Long, List<Work>> writers;
+    private final NavigableMap<Long, Event.Viewed> snapshots = new TreeMap<>();
     private final Set<String> told = new HashSet<>();
     private final Map<String, Long> lastWriteTimes = new HashMap<>();
+    private long lastVisibleFrom;
 
     private Watchers(History history, Model model, Verdict verdict, NavigableMap<Long, List<Work>> writers) {
         this.history = history;
@@ -39,13 +39,6 @@ final class Watchers {
                 .collect(Collectors.groupingBy(call -> call.view().client()))
                 .values()
                 .forEach(calls -> new Watchers(history, model, verdict, writers).follow(calls));
-        verdict.note("Commits that watchers heard of under a later time than their own: "
-                + history.deliveries.stream()
-                        .flatMap(call -> call.commits().stream())
-                        .filter(told -> history.works.containsKey(told.id())
-                                && history.work(told.id()).time() < told.time())
-                        .distinct()
-                        .count());
         verdict.note("Watchers' catch-ups: "
                 + history.deliveries.stream().filter(Event.Delivered::catchUp).count());
     }
@@ -62,7 +55,11 @@ final class Watchers {
                 Promise.WATCHED_COMMITS,
                 calls.get(0).catchUp(),
                 () -> "The first call was no catch-up: " + calls.get(0));
-        // What falls due while an object is in doubt may be told once the doubt is over.
+        String client = calls.get(0).view().client();
+        history.views.stream()
+                .filter(view -> view.client().equals(client))
+                .forEach(view -> snapshots.put(view.time(), view));
+        // What falls due while it is in doubt is told once the doubt is over.
         Set<String> owed = new HashSet<>();
         for (int i = 1; i < calls.size(); i++) {
             Event.Viewed before = calls.get(i - 1).view();
@@ -73,55 +70,65 @@ final class Watchers {
             writers.subMap(before.time(), false, call.view().time(), true)
                     .values()
                     .forEach(works -> works.forEach(work -> owed.add(work.id())));
-            call.commits().forEach(commit -> checkTold(commit, call));
+            call.commits().forEach(commit -> checkTold(commit, before, call));
             owed.removeIf(id -> call.catchUp() || told.contains(id));
-            if (call.view().doubted().isEmpty()) {
-                verdict.require(
-                        Promise.WATCHED_COMMITS,
-                        owed.isEmpty(),
-                        () -> before.client() + " by " + call.view().time() + " never heard of "
-                                + history.work(owed.iterator().next()));
-                owed.clear();
+            for (String id : List.copyOf(owed)) {
+                if (!doubts(call.view(), history.work(id))) {
+                    owed.remove(id);
+                    verdict.require(
+                            Promise.WATCHED_COMMITS,
+                            false,
+                            () -> client + " by " + call.view().time() + " never heard of " + history.work(id));
+                }
             }
             checkKeys(before, call);
         }
     }
 
-    private void checkTold(Event.Told commit, Event.Delivered call) {
-        Work work = history.works.get(commit.id());
-        boolean right = work != null
-                && work.committed()
-                && (work.time() == commit.time() || wasParkedUntil(commit.time(), work))
-                && commit.time() <= call.view().time()
-                && told.add(commit.id());
-        if (work != null && right) {
-            for (Step step : work.lastRun().steps()) {
-                if (step.writes() && step.verb() != Step.Verb.ADD && step.verb() != Step.Verb.POLL) {
-                    right &= lastWriteTimes.merge(Model.objectOf(step), work.time(), Math::max) == work.time();
-                }
-            }
-        }
+    private void checkTold(Event.Told commit, Event.Viewed before, Event.Delivered call) {
+        Work work = history.holderOf(commit.id());
+        Supplier<String> evidence = () -> before.client() + " from " + before.time() + " to "
+                + call.view().time() + " was told of " + commit + ", which is " + work;
+        boolean inOrder = commit.visibleFrom() > before.time()
+                && commit.visibleFrom() >= lastVisibleFrom
+                && commit.visibleFrom() <= call.view().time();
+        lastVisibleFrom = commit.visibleFrom();
         verdict.check(
                 Promise.WATCHED_COMMITS,
-                right,
-                () -> call.view().client() + " at " + call.view().time() + " was told of " + commit + ", which is "
-                        + work);
+                work != null
+                        && work.committed()
+                        && told.add(work.id())
+                        && work.time() == commit.time()
+                        && followsEarlierWrites(work)
+                        && inOrder,
+                evidence);
+        if (work != null && work.committed() && (commit.late() || commit.visibleFrom() != work.time())) {
+            verdict.check(Promise.LATE_COMMITS, isRightlyLate(commit, work), evidence);
+        }
     }
 
-    /**
-     * The commit's own time is usually seconds earlier too. It is not if a group voted only on its return from an outage,
-     * and then some snapshot must have shown a doubt meanwhile, in a share that the commit writes.
-     */
-    private boolean wasParkedUntil(long time, Work work) {
-        if (time - work.time() > PARKED_MICROS) {
-            return true;
+    /** Even a late commit may be late only in relation to commits on other objects. */
+    private boolean followsEarlierWrites(Work work) {
+        boolean follows = true;
+        for (Step step : work.lastRun().steps()) {
+            if (step.writes() && step.verb() != Step.Verb.ADD && step.verb() != Step.Verb.POLL) {
+                follows &= lastWriteTimes.merge(Model.objectOf(step), work.time(), Math::max) == work.time();
+            }
         }
-        long sentAfter = work.lastRun().snapshotTime();
-        return time > work.time()
-                && time - sentAfter > PARKED_MICROS
-                && history.views.stream()
-                        .filter(view -> view.time() > sentAfter && view.time() < time)
-                        .anyMatch(view -> view.doubted().stream().anyMatch(work::writesIn));
+        return follows;
+    }
+
+    /** Every snapshot that the process took between the commit's two times must have had it in doubt. */
+    private boolean isRightlyLate(Event.Told commit, Work work) {
+        return commit.late()
+                && commit.time() == work.time()
+                && commit.visibleFrom() > commit.time()
+                && snapshots.subMap(commit.time(), commit.visibleFrom()).values().stream()
+                        .allMatch(view -> doubts(view, work));
+    }
+
+    private static boolean doubts(Event.Viewed view, Work work) {
+        return view.doubted().stream().anyMatch(work::writesIn);
     }
 
     private void checkKeys(Event.Viewed before, Event.Delivered call) {

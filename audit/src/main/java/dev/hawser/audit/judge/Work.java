@@ -35,6 +35,20 @@ final class Work {
         return ended == null ? Result.UNKNOWN : ended.result();
     }
 
+    /** Returns what its caller was told and why, without the details. */
+    String ending() {
+        return (told() + " " + (ended == null ? "(killed)" : ended.reason().replaceAll(":.*", ""))).strip();
+    }
+
+    boolean sharesItsId() {
+        return id().contains(Event.USE_MARK);
+    }
+
+    /** Tells whether it was turned away as the second use of an id is. */
+    boolean lostItsId() {
+        return sharesItsId() && ending().equals("REFUSED INVALID");
+    }
+
     long endNanos() {
         return ended == null ? Long.MAX_VALUE : ended.nanos();
     }

@@ -5,6 +5,15 @@ import java.util.Set;
 
 /** A line of the record. All {@code nanos} are readings of one machine's monotonic clock. */
 public sealed interface Event {
+    /** Where several calls use one id, each is recorded under the id, this mark, and a name of its own. */
+    String USE_MARK = "#";
+
+    /** Returns the id that the cluster knows a recorded call by. */
+    static String transactionId(String recordedId) {
+        int mark = recordedId.indexOf(USE_MARK);
+        return mark < 0 ? recordedId : recordedId.substring(0, mark);
+    }
+
     /** A transaction is about to start. {@code client} names its connection, as {@code process/role}. */
     record Began(String id, String client, String job, long nanos, long deadlineNanos, boolean disconnected)
             implements Event {}
@@ -48,7 +57,7 @@ public sealed interface Event {
     /** A single request with one right answer, about limits, rights or operations. */
     record Probed(Topic topic, String request, String expected, String got) implements Event {}
 
-    record Told(String id, long time) {}
+    record Told(String id, long time, long visibleFrom, boolean late) {}
 
     enum Result {
         COMMITTED,
@@ -73,6 +82,9 @@ public sealed interface Event {
         /** A fault about which nothing but safety is promised. */
         FAULT,
         ONE_SERVER_LOST,
+        ONE_ZONE_LOST,
+        /** Some servers cannot reach each other, and another reaches them all. */
+        PATH_BROKEN,
         NO_MAJORITY,
         /** The only majority is of replicas that lag, and one that has lost its data. */
         FORGETFUL_MAJORITY,
@@ -91,6 +103,8 @@ public sealed interface Event {
         RIGHTS,
         OPERATIONS,
         TWINS,
+        ZONES,
+        STOPS,
         LARGE_SHARE,
         SURVIVAL
     }

@@ -15,6 +15,9 @@ public record Step(Verb verb, int share, String key, String text) {
     public static final int CONTAINERS = 36;
     public static final String HEADER = "header";
 
+    /** Starts the key that one run of a body leaves to prove itself. Its container is the transaction's id. */
+    public static final String RECEIPT = "receipt:";
+
     /** The counter without bounds, which counts moves. */
     public static final String TALLY = "tally";
 

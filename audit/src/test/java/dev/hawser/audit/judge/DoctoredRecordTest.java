@@ -23,6 +23,8 @@ class DoctoredRecordTest {
     private static final Step READ_NONE = step(Verb.GET, "s0", "");
     private static final Step TAKE_C0 = step(Verb.DELETE, "s0", "");
     private static final Step NOTE = step(Verb.PUT, "note", "seen@b");
+    private static final Event.Told ON_TIME = new Event.Told("a", 20, 20, false);
+    private static final Event.Told LATE = new Event.Told("a", 20, 30, true);
 
     @ParameterizedTest
     @EnumSource
@@ -55,17 +57,56 @@ class DoctoredRecordTest {
 
     @Test
     void aWatcherMayNotBeToldTwice() {
-        Event.Told told = new Event.Told("a", 20);
-
-        assertThat(taken().watch(List.of(told, told), Set.of("0/s0")).judge().broken())
+        assertThat(taken().watch(List.of(ON_TIME, ON_TIME), Set.of("0/s0"))
+                        .judge()
+                        .broken())
                 .containsExactly(Promise.WATCHED_COMMITS);
     }
 
     @Test
-    void aWatcherMayBeToldASlightlyLaterTimeOnlyOfACommitThatWasInDoubt() {
-        assertThat(toldLate(Set.of(0)).judge().broken()).isEmpty();
-        assertThat(toldLate(Set.of(1)).judge().broken()).containsExactly(Promise.WATCHED_COMMITS);
-        assertThat(toldLate(Set.of()).judge().broken()).containsExactly(Promise.WATCHED_COMMITS);
+    void aCommitMayBeLateOnlyIfTheSnapshotsMeanwhileHadItInDoubt() {
+        assertThat(toldAfterADoubt(LATE, Set.of(1)).judge().broken()).contains(Promise.LATE_COMMITS);
+        assertThat(toldAfterADoubt(LATE, Set.of()).judge().broken()).contains(Promise.LATE_COMMITS);
+    }
+
+    @Test
+    void aLateCommitMayPassNeitherAsANewOneNorAsOneThatWasVisibleAllAlong() {
+        assertThat(toldAfterADoubt(new Event.Told("a", 30, 30, false), Set.of(0))
+                        .judge()
+                        .broken())
+                .containsExactly(Promise.WATCHED_COMMITS, Promise.LATE_COMMITS);
+        assertThat(toldAfterADoubt(ON_TIME, Set.of(0)).judge().broken()).containsExactly(Promise.WATCHED_COMMITS);
+    }
+
+    @Test
+    void unrelatedCommitsComeInTheOrderInWhichTheyBecameVisible() {
+        Story story = taken().commit("b", 3, 10, 15, NOTE)
+                .watch(List.of(ON_TIME, new Event.Told("b", 15, 15, false)), Set.of("0/s0"));
+
+        assertThat(story.judge().broken()).containsExactly(Promise.WATCHED_COMMITS);
+    }
+
+    @Test
+    void aUseOfASharedIdMayNotCommitInPart() {
+        assertThat(rivals(Result.UNKNOWN, List.of(receipt(0, "a"))).judge().broken())
+                .contains(Promise.ONE_USE);
+    }
+
+    @Test
+    void aUseThatWasRefusedMayNotBeTheOneThatCommitted() {
+        assertThat(rivals(Result.REFUSED, List.of(receipt(2, "b"))).judge().broken())
+                .contains(Promise.ONE_USE);
+        assertThat(rivals(Result.UNKNOWN, List.of(receipt(2, "b"))).judge().broken())
+                .isEmpty();
+    }
+
+    @Test
+    void theOnlyUseOfAnIdMayNotBeRefusedAsASecond() {
+        Story story = new Story()
+                .begin("x#a", 3, 10)
+                .add(new Event.Ended("x#a", nanos(4), Result.REFUSED, "INVALID: it has been used", 0, false, 0));
+
+        assertThat(story.judge().broken()).containsExactly(Promise.ONE_USE);
     }
 
     @Test
@@ -83,27 +124,30 @@ class DoctoredRecordTest {
         return new Story().commit("a", 3, 10, 20, READ_C0, TAKE_C0);
     }
 
-    /** A commit in share 0 takes 5 s of cluster time, and a watcher is told of it under a time just after its own. */
-    private static Story toldLate(Set<Integer> doubtedMeanwhile) {
-        long toldTime = 5_000_010;
+    /** The watcher is called at time 25, when it has not heard of the commit at 20, and is told of that at 30. */
+    private static Story toldAfterADoubt(Event.Told told, Set<Integer> doubted) {
+        var meanwhile = new Event.Viewed(
+                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(), doubted, List.of());
+        return taken().add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
+                .add(new Event.Delivered(meanwhile, false, List.of(), Set.of()))
+                .add(new Event.Delivered(view(Occasion.WATCHED, 9, 0, 30), false, List.of(told), Set.of("0/s0")));
+    }
+
+    /** The id x commits at time 20. Its use a signs in shares 0 and 1 and hears nothing, and its use b signs in share 2. */
+    private static Story rivals(Result toldToB, List<Step> left) {
+        Step[] found = left.stream()
+                .map(put -> new Step(Verb.GET, put.share(), put.key(), put.text()))
+                .toArray(Step[]::new);
         return new Story()
-                .commit("a", 3, 10, 5_000_000, READ_C0, TAKE_C0)
-                .add(new Event.Viewed(
-                        "c1/w",
-                        Occasion.LATEST,
-                        nanos(3),
-                        nanos(3),
-                        0,
-                        3_000_000,
-                        Set.of(),
-                        doubtedMeanwhile,
-                        List.of()))
-                .add(new Event.Delivered(Story.view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
-                .add(new Event.Delivered(
-                        Story.view(Occasion.WATCHED, 9, 0, toldTime),
-                        false,
-                        List.of(new Event.Told("a", toldTime)),
-                        Set.of("0/s0")));
+                .begin("x#a", 3, 10, receipt(0, "a"), receipt(1, "a"))
+                .begin("x#b", 3, 10, receipt(2, "b"))
+                .end("x#b", 4, toldToB)
+                .add(new Event.Resolved("x", Result.COMMITTED, 20))
+                .add(view(Occasion.FINAL, 9, 9, 30, found));
+    }
+
+    private static Step receipt(int share, String use) {
+        return new Step(Verb.PUT, share, Step.RECEIPT + use, "x@x#" + use);
     }
 
     private static Story tried(Result result) {
@@ -144,6 +188,15 @@ class DoctoredRecordTest {
             case ONCE ->
                 story.commit("a", 3, 10, 20, step(Verb.ADD, Step.TALLY, "1"))
                         .look(5, 20, step(Verb.COUNT, Step.TALLY, doctored ? "2" : "1"));
+            case ONE_USE ->
+                rivals(
+                        Result.UNKNOWN,
+                        doctored
+                                ? List.of(receipt(0, "a"), receipt(1, "a"), receipt(2, "b"))
+                                : List.of(receipt(0, "a"), receipt(1, "a")));
+            case LATE_COMMITS -> toldAfterADoubt(new Event.Told("a", 20, 30, !doctored), Set.of(0));
+            case ZONE_FAILOVER -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.ONE_ZONE_LOST, 2, 5);
+            case BYPASS -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.PATH_BROKEN, 2, 5);
             case CUT_OFF_READS ->
                 story.span(Condition.CLIENT_CUT_OFF, 2, 5).add(view(Occasion.LATEST, 4, doctored ? 3 : 1.9, 10));
             case AGE -> taken().add(view(Occasion.LATEST, 5, doctored ? 3.6 : 3.4, 10));
@@ -161,13 +214,12 @@ class DoctoredRecordTest {
             case COLLECTIONS ->
                 story.commit("a", 3, 10, 20, step(Verb.INSERT_BEFORE, "j1", "j0"), step(Verb.INSERT_BEFORE, "j2", "j1"))
                         .look(5, 20, step(Verb.ORDER, "", doctored ? "j1,j2" : "j2,j1"));
-            case WATCHED_COMMITS ->
-                taken().watch(doctored ? List.of() : List.of(new Event.Told("a", 20)), Set.of("0/s0"));
-            case WATCHED_KEYS -> taken().watch(List.of(new Event.Told("a", 20)), doctored ? Set.of() : Set.of("0/s0"));
+            case WATCHED_COMMITS -> taken().watch(doctored ? List.of() : List.of(ON_TIME), Set.of("0/s0"));
+            case WATCHED_KEYS -> taken().watch(List.of(ON_TIME), doctored ? Set.of() : Set.of("0/s0"));
             case DEADLINE -> story.begin("a", 3, 10, TAKE_C0).end("a", doctored ? 16 : 13, Result.REFUSED);
             case FAILOVER -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.ONE_SERVER_LOST, 2, 5);
             case PLANNED_CHANGE -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.PLANNED_CHANGE, 2, 5);
-            case OPERATIONS, TWINS, LARGE_SHARE, SURVIVAL, LIMITS, RIGHTS ->
+            case OPERATIONS, TWINS, ZONES, STOPS, LARGE_SHARE, SURVIVAL, LIMITS, RIGHTS ->
                 probed(Event.Topic.valueOf(promise.name()), doctored);
         };
     }
