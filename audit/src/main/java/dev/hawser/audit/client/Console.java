@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A client process. One connection works and watches. A second opens and closes shares, and resolves the first one's
- * transactions while they are in flight. The process works until its input ends, and it has committed once more.
- * In a rush, both connections also write the hot object without a pause, and a third works in a large share.
+ * transactions while they are in flight. A third only watches one or two shares. The process works until its input ends, and
+ * it has committed once more. In a rush, the first two also write the hot object without a pause, and a fourth works in a large share.
  */
 public final class Console {
     private static final int WORKERS = 6;
@@ -92,6 +92,7 @@ public final class Console {
         Onlooker onlooker = new Onlooker(main, name + "/w", recorder);
         repeat("onlooker", dice -> look(onlooker, blocks, dice));
         watch(main, onlooker, blocks);
+        postLookout();
         List<Block> kept = rush ? startRush(clerk, second) : List.of();
         repeat("roamer", dice -> roam(new Onlooker(second, name + "/r", recorder), kept, dice));
         repeat("meddler", dice -> meddle(second, dice));
@@ -106,6 +107,18 @@ public final class Console {
         }
         working = false;
         Waits.join(threads);
+    }
+
+    /** The view of few shares moves on while another's group is down, which is when commits come late. */
+    private void postLookout() {
+        Hawser hawser = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
+        Onlooker lookout = new Onlooker(hawser, name + "/l", recorder);
+        List<Integer> numbers = seeds.ints(0, Step.SHARES)
+                .distinct()
+                .limit(1 + seeds.nextInt(2))
+                .boxed()
+                .toList();
+        watch(hawser, lookout, Waits.patiently(FOR_EVER, () -> lookout.open(endpoint, numbers, Occasion.OPENED)));
     }
 
     /** Returns the block of the hot object, which the second connection keeps open while it roams. */
@@ -125,9 +138,9 @@ public final class Console {
 
     /** It has a connection of its own, as the watcher must hear only of commits that are in the record. */
     private void runWarehouse() {
-        Hawser third = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
-        Share share = Waits.patiently(FOR_EVER, () -> third.create(endpoint.prefix() + "warehouse"));
-        repeat("warehouse", new Warehouse(third, share, recorder)::workAndCount);
+        Hawser own = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
+        Share share = Waits.patiently(FOR_EVER, () -> own.create(endpoint.prefix() + "warehouse"));
+        repeat("warehouse", new Warehouse(own, share, recorder)::workAndCount);
     }
 
     /** A refusal can come at once, and would otherwise flood the record. */

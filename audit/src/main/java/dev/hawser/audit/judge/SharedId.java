@@ -66,6 +66,8 @@ final class SharedId {
             boolean hadRival = uses.stream()
                     .anyMatch(other -> !other.id().equals(use.id()) && other.began.nanos() < use.endNanos());
             verdict.require(Promise.ONE_USE, hadRival || !use.lostItsId(), () -> "It had no rival: " + use);
+            // Nobody resolves these ids until all their uses have ended.
+            verdict.require(Promise.ONE_USE, !use.ending().equals("ABORTED FENCED"), () -> "Not refused: " + use);
         }
     }
 

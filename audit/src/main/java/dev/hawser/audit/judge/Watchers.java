@@ -18,34 +18,34 @@ final class Watchers {
     private final History history;
     private final Model model;
     private final Verdict verdict;
-    private final NavigableMap<Long, List<Work>> writers;
+    private final NavigableMap<Long, List<Work>> commits;
     private final NavigableMap<Long, Event.Viewed> snapshots = new TreeMap<>();
     private final Set<String> told = new HashSet<>();
     private final Map<String, Long> lastWriteTimes = new HashMap<>();
     private long lastVisibleFrom;
 
-    private Watchers(History history, Model model, Verdict verdict, NavigableMap<Long, List<Work>> writers) {
+    private Watchers(History history, Model model, Verdict verdict, NavigableMap<Long, List<Work>> commits) {
         this.history = history;
         this.model = model;
         this.verdict = verdict;
-        this.writers = writers;
+        this.commits = commits;
     }
 
     static void judge(History history, Model model, Verdict verdict) {
-        TreeMap<Long, List<Work>> writers = history.commits.stream()
-                .filter(Watchers::surelyChanges)
-                .collect(Collectors.groupingBy(Work::time, TreeMap::new, Collectors.toList()));
+        TreeMap<Long, List<Work>> commits =
+                history.commits.stream().collect(Collectors.groupingBy(Work::time, TreeMap::new, Collectors.toList()));
         history.deliveries.stream()
                 .collect(Collectors.groupingBy(call -> call.view().client()))
                 .values()
-                .forEach(calls -> new Watchers(history, model, verdict, writers).follow(calls));
+                .forEach(calls -> new Watchers(history, model, verdict, commits).follow(calls));
         verdict.note("Watchers' catch-ups: "
                 + history.deliveries.stream().filter(Event.Delivered::catchUp).count());
     }
 
     /** A move in a list may turn out to do nothing, and a watcher need not hear of that. */
-    private static boolean surelyChanges(Work work) {
+    private static boolean surelyChanges(Work work, Set<Integer> shares) {
         return work.lastRun().steps().stream()
+                .filter(step -> shares.contains(step.share()))
                 .anyMatch(step ->
                         step.writes() && step.verb() != Step.Verb.MOVE_AFTER && step.verb() != Step.Verb.REMOVE);
     }
@@ -67,9 +67,10 @@ final class Watchers {
             if (call.view().time() < before.time()) {
                 continue;
             }
-            writers.subMap(before.time(), false, call.view().time(), true)
-                    .values()
-                    .forEach(works -> works.forEach(work -> owed.add(work.id())));
+            commits.subMap(before.time(), false, call.view().time(), true).values().stream()
+                    .flatMap(List::stream)
+                    .filter(work -> surelyChanges(work, before.shares()))
+                    .forEach(work -> owed.add(work.id()));
             call.commits().forEach(commit -> checkTold(commit, before, call));
             owed.removeIf(id -> call.catchUp() || told.contains(id));
             for (String id : List.copyOf(owed)) {
@@ -99,7 +100,7 @@ final class Watchers {
                         && work.committed()
                         && told.add(work.id())
                         && work.time() == commit.time()
-                        && followsEarlierWrites(work)
+                        && followsEarlierWrites(work, before.shares())
                         && inOrder,
                 evidence);
         if (work != null && work.committed() && (commit.late() || commit.visibleFrom() != work.time())) {
@@ -108,10 +109,13 @@ final class Watchers {
     }
 
     /** Even a late commit may be late only in relation to commits on other objects. */
-    private boolean followsEarlierWrites(Work work) {
+    private boolean followsEarlierWrites(Work work, Set<Integer> shares) {
         boolean follows = true;
         for (Step step : work.lastRun().steps()) {
-            if (step.writes() && step.verb() != Step.Verb.ADD && step.verb() != Step.Verb.POLL) {
+            if (shares.contains(step.share())
+                    && step.writes()
+                    && step.verb() != Step.Verb.ADD
+                    && step.verb() != Step.Verb.POLL) {
                 follows &= lastWriteTimes.merge(Model.objectOf(step), work.time(), Math::max) == work.time();
             }
         }

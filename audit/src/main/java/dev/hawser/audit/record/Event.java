@@ -45,7 +45,7 @@ public sealed interface Event {
             List<Step> steps)
             implements Event {}
 
-    /** A watcher of all shares was called. {@code changed} has slots as {@code share/key}. */
+    /** A watcher was called. {@code changed} has slots as {@code share/key}. */
     record Delivered(Viewed view, boolean catchUp, List<Told> commits, Set<String> changed) implements Event {}
 
     /** A process got no time on a processor, whether it was frozen or the machine was busy. */

@@ -110,6 +110,15 @@ class DoctoredRecordTest {
     }
 
     @Test
+    void aUseThatLosesItsIdIsNotToldThatSomebodyResolvedIt() {
+        Story story = new Story()
+                .begin("x#a", 3, 10)
+                .add(new Event.Ended("x#a", nanos(4), Result.ABORTED, "FENCED", 0, false, 0));
+
+        assertThat(story.judge().broken()).containsExactly(Promise.ONE_USE);
+    }
+
+    @Test
     void aProcessThatKnowsItIsCutOffMayNotSayUnknown() {
         Story story = new Story()
                 .span(Condition.CLIENT_CUT_OFF, 2, 5)
@@ -127,7 +136,7 @@ class DoctoredRecordTest {
     /** The watcher is called at time 25, when it has not heard of the commit at 20, and is told of that at 30. */
     private static Story toldAfterADoubt(Event.Told told, Set<Integer> doubted) {
         var meanwhile = new Event.Viewed(
-                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(), doubted, List.of());
+                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), doubted, List.of());
         return taken().add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
                 .add(new Event.Delivered(meanwhile, false, List.of(), Set.of()))
                 .add(new Event.Delivered(view(Occasion.WATCHED, 9, 0, 30), false, List.of(told), Set.of("0/s0")));
