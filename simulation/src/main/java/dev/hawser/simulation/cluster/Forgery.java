@@ -7,7 +7,6 @@ import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
@@ -15,21 +14,34 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One session of a client with a bug: it submits a first attempt under whatever id it is given, and then leaves. */
-final class Forgery implements Link.Listener {
+public final class Forgery implements Link.Listener {
     private final Link link;
-    private final TxId id;
-    private final List<Write> writes;
     private final List<String> shares;
+    private final CompletableFuture<Forgery> opened;
+    private final CompletableFuture<Message> verdict = new CompletableFuture<>();
+    private List<Integer> shareIds = List.of();
 
-    Forgery(Dialer dialer, String gateway, TransactionId id, String counter, List<String> shares) {
-        this.id = TransactionIds.toKernel(id);
+    /** Completes the future once the shares are open. */
+    Forgery(Dialer dialer, String gateway, List<String> shares, CompletableFuture<Forgery> opened) {
         this.shares = shares;
-        writes = List.of(
-                new Change.Add(CollectionKey.of(counter, CollectionKind.COUNTER).prefix(), 1));
+        this.opened = opened;
         link = dialer.dial(gateway, this);
         link.send(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()).encode());
+    }
+
+    /** Adds one to a counter in each of the shares, and returns the verdict. */
+    public CompletableFuture<Message> submit(TransactionId id, String counter) {
+        List<Write> writes = List.of(
+                new Change.Add(CollectionKey.of(counter, CollectionKind.COUNTER).prefix(), 1));
+        List<Part> parts = shareIds.stream()
+                .sorted()
+                .map(share -> new Part(share, List.of(), List.of(), writes))
+                .toList();
+        link.send(new ToGateway.Submit(new Attempt(TransactionIds.toKernel(id), 1, 0, 0, 0, parts)).encode());
+        return verdict;
     }
 
     @Override
@@ -37,20 +49,14 @@ final class Forgery implements Link.Listener {
         for (Message message : Wiretap.unpack(false, bytes)) {
             if (message instanceof ToProcess.Welcome) {
                 link.send(new ToGateway.Open(1, shares, false).encode());
-            } else if (message instanceof ToProcess.Opened opened) {
-                submitTo(opened.shares());
+            } else if (message instanceof ToProcess.Opened reply) {
+                shareIds = reply.shares();
+                opened.complete(this);
             } else if (message instanceof ToProcess.Committed || message instanceof ToProcess.Denied) {
                 link.close();
+                verdict.complete(message);
             }
         }
-    }
-
-    private void submitTo(List<Integer> shareIds) {
-        List<Part> parts = shareIds.stream()
-                .sorted()
-                .map(share -> new Part(share, List.of(), List.of(), writes))
-                .toList();
-        link.send(new ToGateway.Submit(new Attempt(id, 1, 0, 0, 0, parts)).encode());
     }
 
     @Override

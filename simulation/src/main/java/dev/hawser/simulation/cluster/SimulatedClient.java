@@ -2,7 +2,6 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
-import dev.hawser.TransactionId;
 import dev.hawser.client.ClientSettings;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.runtime.Dialer;
@@ -77,9 +76,11 @@ public final class SimulatedClient {
         });
     }
 
-    /** Adds one to a counter in each of the shares, under any id at all, without the library and its rules for ids. */
-    public void forge(TransactionId id, String counter, List<String> shares) {
-        application.execute(() -> new Forgery(applicationDialer, gateways.get(0), id, counter, shares));
+    /** Opens the shares in a session that does without the library and its rules for ids. */
+    public CompletableFuture<Forgery> prepareForgery(List<String> shares) {
+        var opened = new CompletableFuture<Forgery>();
+        application.execute(() -> new Forgery(applicationDialer, gateways.get(0), shares, opened));
+        return opened;
     }
 
     public void close(String share) {

@@ -9,6 +9,7 @@ import dev.hawser.SharedCounter;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.simulation.cluster.Forgery;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
 import java.util.ArrayList;
@@ -109,7 +110,8 @@ class ReusedIdTest {
         assertThat(story.await(count(first, "share1"))).isInstanceOf(Outcome.Committed.class);
         story.passMillis(100);
 
-        second.forge(id, "count", List.of("share0", "share1"));
+        Forgery forgery = story.await(second.prepareForgery(List.of("share0", "share1")));
+        story.await(forgery.submit(id, "count"));
         story.passMillis(1_000);
 
         assertThat(counts()).containsExactly(0L, 1L, 0L);
@@ -118,10 +120,12 @@ class ReusedIdTest {
 
     @Test
     void twoTransactionsOfOneIdDoNotWaitForEachOtherForEver() {
+        // Later, the open would wait for the first transaction to be decided.
+        Forgery forgery = story.await(second.prepareForgery(story.shares));
         Runnable mend = loseBallotsExceptFrom("share2");
         count(first, "share0", "share1");
         story.passMillis(50);
-        second.forge(id, "count", story.shares);
+        forgery.submit(id, "count");
         story.passMillis(500);
 
         mend.run();
