@@ -14,13 +14,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Finds out what became of ids, by fencing each in the directory and then in every group. An outage can leave thousands
- * unknown at once, so only some are pursued at a time, and the groups keep room for the commits that follow it.
+ * unknown at once. They all share a round of the directory, and as many as fit easily in a batch are then pursued together,
+ * so a pile takes a few rounds however slow those are, and the groups keep room for the commits that follow it.
  *
  * <p>An adoption goes the same way, but its fences let the adopter's attempts through. It succeeds where a resolution
  * would say <em>aborted</em>.
@@ -28,7 +31,10 @@ import java.util.TreeSet;
 public final class Resolver {
     private static final long REPEAT_MICROS = Micros.ofMillis(200);
     private static final long PATIENCE_MICROS = Micros.ofSeconds(5);
-    private static final int MAX_PURSUED = 64;
+    private static final int MAX_PURSUED = 1_024;
+
+    /** More than this are asked about more rarely, as repeats would feed the very delay that causes them. */
+    private static final int MAX_REPEATS_PER_PERIOD = 256;
 
     /** Adopters ask this group before the others. If two asked all at once, each could get some, and both would fail. */
     private static final int ARBITER = 1;
@@ -36,8 +42,11 @@ public final class Resolver {
     private final Routes routes;
     private final Catalog catalog;
     private final Map<Question, Inquiry> inquiries = new HashMap<>();
+
+    /** Those that the directory has fenced, and that wait to be pursued. */
     private final Deque<Inquiry> waiting = new ArrayDeque<>();
-    private final List<Inquiry> pursued = new ArrayList<>();
+
+    private final Set<Inquiry> pursued = new LinkedHashSet<>();
 
     /** The outcome of an id. The time is that of the commit, or 0. */
     public record Outcome(Resolution resolution, long time) {}
@@ -63,14 +72,11 @@ public final class Resolver {
     }
 
     private void inquire(Question question, Answer<Outcome> answer) {
-        Inquiry inquiry = inquiries.get(question);
-        if (inquiry == null) {
-            inquiry = new Inquiry(question);
-            inquiries.put(question, inquiry);
-            waiting.add(inquiry);
-        }
+        Inquiry inquiry = inquiries.computeIfAbsent(question, Inquiry::new);
         inquiry.answers.add(answer);
-        pursueMore();
+        if (inquiry.answers.size() == 1) {
+            catalog.fence(question.id(), routes.loop(), Answer.of(inquiry::onFencedInDirectory, inquiry::fail));
+        }
     }
 
     public void take(Fenced fenced) {
@@ -89,7 +95,8 @@ public final class Resolver {
     }
 
     public void tick() {
-        List.copyOf(pursued).forEach(Inquiry::tick);
+        long repeatMicros = Math.max(REPEAT_MICROS, REPEAT_MICROS * pursued.size() / MAX_REPEATS_PER_PERIOD);
+        List.copyOf(pursued).forEach(inquiry -> inquiry.tick(repeatMicros));
         long nowMicros = routes.loop().nowMicros();
         while (!waiting.isEmpty() && nowMicros - waiting.element().startedAtMicros >= PATIENCE_MICROS) {
             waiting.remove().fail(new Problem(Problem.Code.UNAVAILABLE, "too many ids are being resolved"));
@@ -100,18 +107,19 @@ public final class Resolver {
         while (pursued.size() < MAX_PURSUED && !waiting.isEmpty()) {
             Inquiry inquiry = waiting.remove();
             pursued.add(inquiry);
-            catalog.fence(inquiry.id, routes.loop(), Answer.of(inquiry::fenceGroups, inquiry::fail));
+            inquiry.fenceGroups();
         }
     }
 
     private final class Inquiry {
         final List<Answer<Outcome>> answers = new ArrayList<>(1);
 
-        /** The groups that have yet to give a final word. It is empty until the directory has answered. */
+        /** The groups that have yet to give a final word. It is empty until the id is pursued. */
         final TreeSet<Integer> unsettled = new TreeSet<>();
 
         private final TxId id;
         private final long adopter;
+        private int groupCount;
         private boolean anyExpired;
         private long startedAtMicros;
         private long askedAtMicros;
@@ -119,10 +127,16 @@ public final class Resolver {
         Inquiry(Question question) {
             this.id = question.id();
             this.adopter = question.adopter();
-            this.startedAtMicros = routes.loop().nowMicros();
         }
 
-        void fenceGroups(int groupCount) {
+        void onFencedInDirectory(int groupCount) {
+            this.groupCount = groupCount;
+            startedAtMicros = routes.loop().nowMicros();
+            waiting.add(this);
+            pursueMore();
+        }
+
+        void fenceGroups() {
             // A backup holds the effects of commits, but no outcomes.
             anyExpired = id.birth() < catalog.startTime();
             for (int group = 1; group <= groupCount; group++) {
@@ -151,14 +165,11 @@ public final class Resolver {
             }
         }
 
-        void tick() {
+        void tick(long repeatMicros) {
             long nowMicros = routes.loop().nowMicros();
-            if (unsettled.isEmpty()) {
-                return;
-            }
             if (nowMicros - startedAtMicros >= PATIENCE_MICROS) {
                 fail(new Problem(Problem.Code.UNAVAILABLE, "the outcome still depends on groups " + unsettled));
-            } else if (nowMicros - askedAtMicros >= REPEAT_MICROS) {
+            } else if (nowMicros - askedAtMicros >= repeatMicros) {
                 askAll();
             }
         }

@@ -33,7 +33,9 @@ public final class Leader {
     private static final long RECHECK_MICROS = Micros.ofMillis(2);
     private static final long IDLE_TICK_MICROS = Micros.ofSeconds(1);
     private static final long HOT_HALF_LIFE_MICROS = Micros.ofSeconds(5);
-    private static final int MAX_FENCING = 1_024;
+
+    /** What four lanes pursue at most. It is a small part of a batch, and of the queue for the log. */
+    private static final int MAX_FENCING = 4_096;
 
     /** Only in handoffs this short does the waking of threads count for enough to be worth a notice to the next holder. */
     private static final long BRISK_HANDOFF_MICROS = Micros.ofMillis(2);
