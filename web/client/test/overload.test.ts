@@ -15,7 +15,7 @@ async function slowCluster() {
     atCluster,
     outcomes,
     count: (status: string) => outcomes.filter((outcome) => outcome.status === status).length,
-    async offer(perStep: number, seconds: number) {
+    async offer(perStep: number, seconds: number, capacityPerStep = CAPACITY_PER_STEP) {
       for (let step = 0; step < (1000 * seconds) / STEP_MS; step++) {
         for (let i = 0; i < perStep; i++) {
           void hawser
@@ -26,7 +26,7 @@ async function slowCluster() {
             .then((outcome) => outcomes.push(outcome));
         }
         await vi.advanceTimersByTimeAsync(STEP_MS);
-        await gateway.commitAll(atCluster.splice(0, CAPACITY_PER_STEP), ++time);
+        await gateway.commitAll(atCluster.splice(0, capacityPerStep), ++time);
       }
     },
   };
@@ -60,4 +60,13 @@ test('a single burst waits, and none of it is refused', async () => {
   await cluster.offer(0, 5);
 
   expect(cluster.count('committed')).toBe(1200);
+});
+
+test('a slow spell costs time, and nothing is refused', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(3, 2);
+  await cluster.offer(3, 6, 1);
+  await cluster.offer(3, 6, 10);
+
+  expect(cluster.count('committed')).toBe(2100);
 });

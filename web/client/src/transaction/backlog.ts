@@ -1,11 +1,18 @@
 const LONG_WAIT_MS = 1000;
 
+/** What a queue needs to know of all the process's calls. */
+export interface Traffic {
+  callsInProgress(): number;
+  /** Whether all work is held up, but not yet for longer than a cluster is slow in passing. */
+  mayBeInSlowSpell(): boolean;
+}
+
 /**
  * Decides when a queue of calls takes no more.
  *
  * Once a call leaves after a long wait, the number of calls in progress is noted. If that goes on growing, the application
  * starts work faster than it ends, and the queue is cut to what it serves in a second. So a fixed number in progress, a
- * single burst, or what piles up during a stall is refused nothing.
+ * single burst, or what piles up during a stall or a slow spell is refused nothing.
  */
 export class Backlog {
   #length = 0;
@@ -17,7 +24,7 @@ export class Backlog {
   /** A queue is never full while it is shorter than the least limit, nor before it holds more work than is tolerated. */
   constructor(
     private readonly leastLimit: number,
-    private readonly callsInProgress: () => number,
+    private readonly traffic: Traffic,
     private readonly toleratedMs = 0,
   ) {}
 
@@ -39,8 +46,7 @@ export class Backlog {
     } else if (this.#maxCalls !== Infinity) {
       if (nowMs - this.#countedSinceMs >= LONG_WAIT_MS / 2) this.#review(nowMs);
     } else if (nowMs - joinedMs >= LONG_WAIT_MS) {
-      // Even a steady load comes unevenly.
-      this.#maxCalls = (17 / 16) * this.callsInProgress() + 2;
+      this.#noteCalls();
       this.#startCounting(nowMs);
     }
   }
@@ -50,10 +56,17 @@ export class Backlog {
     const isOverlong = this.#length * LONG_WAIT_MS > served * this.toleratedMs;
     if (this.#length < served / 2) {
       this.#maxCalls = this.#maxLength = Infinity;
-    } else if (this.#maxLength !== Infinity || (isOverlong && this.callsInProgress() > this.#maxCalls)) {
+    } else if (this.#maxLength === Infinity && this.traffic.mayBeInSlowSpell()) {
+      this.#noteCalls();
+    } else if (this.#maxLength !== Infinity || (isOverlong && this.traffic.callsInProgress() > this.#maxCalls)) {
       this.#maxLength = Math.max(this.leastLimit, served);
     }
     this.#startCounting(nowMs);
+  }
+
+  #noteCalls(): void {
+    // Even a steady load comes unevenly.
+    this.#maxCalls = (17 / 16) * this.traffic.callsInProgress() + 2;
   }
 
   #startCounting(nowMs: number): void {

@@ -27,7 +27,7 @@ export interface TransactionOptions {
 /** The transactions in progress. */
 export class Calls {
   readonly door = new Door(() => this.#byId.size);
-  readonly lines = new Lines(() => this.#byId.size);
+  readonly lines = new Lines(this.door);
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();

@@ -1,10 +1,13 @@
-import { Backlog } from './backlog.js';
+import { Backlog, type Traffic } from './backlog.js';
 import { type Load, MIN_SIZE, Window } from './window.js';
 
 /** What a full queue took on before it knew better is turned away after this long, to make way for fresh work. */
 const STALE_MS = 2000;
-/** A slow spell, as when a server takes over, leaves less than this. */
 const TOLERATED_MS = 2000;
+/** A queue that is younger is only a burst. */
+const SHORTEST_SPELL_MS = 500;
+/** A server that takes over is up to speed sooner. */
+const LONGEST_SPELL_MS = 5000;
 
 /** How a call counts against the window. One that is `aside` waits for something that costs the cluster nothing. */
 export type Standing = keyof Load | 'queued' | 'turnedAway' | 'aside';
@@ -17,20 +20,24 @@ export interface Place {
 }
 
 /** Lets calls begin while the window has room. The others wait before their bodies run, with no snapshot to go stale. */
-export class Door {
+export class Door implements Traffic {
   readonly #window = new Window();
   readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
   /** Oldest first, each with what lets it in. */
   readonly #queue = new Map<Place, () => void>();
-  readonly #backlog: Backlog;
+  readonly #backlog = new Backlog(MIN_SIZE, this, TOLERATED_MS);
+  #queueSinceMs = 0;
   #isLettingIn = false;
 
-  constructor(callsInProgress: () => number) {
-    this.#backlog = new Backlog(MIN_SIZE, callsInProgress, TOLERATED_MS);
-  }
+  constructor(readonly callsInProgress: () => number) {}
 
   get isFull(): boolean {
     return this.#backlog.isFull;
+  }
+
+  mayBeInSlowSpell(): boolean {
+    const ageMs = performance.now() - this.#queueSinceMs;
+    return this.#queue.size > 0 && ageMs >= SHORTEST_SPELL_MS && ageMs < LONGEST_SPELL_MS;
   }
 
   /** Lets a call in, or queues it and calls back when it has left the queue. */
@@ -49,6 +56,7 @@ export class Door {
       place.become('inFlight');
     } else {
       const queuedMs = performance.now();
+      if (this.#queue.size === 0) this.#queueSinceMs = queuedMs;
       leaveBacklog = this.#backlog.join();
       this.#queue.set(place, () => {
         place.become(this.isFull && performance.now() - queuedMs > STALE_MS ? 'turnedAway' : 'inFlight');

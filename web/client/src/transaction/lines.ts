@@ -1,4 +1,4 @@
-import { Backlog } from './backlog.js';
+import { Backlog, type Traffic } from './backlog.js';
 
 /** A shorter line is never full. */
 const LEAST_LIMIT = 4;
@@ -18,14 +18,14 @@ export interface Ticket {
 export class Lines {
   readonly #byKey = new Map<string, { line: Set<() => void>; backlog: Backlog }>();
 
-  constructor(private readonly callsInProgress: () => number) {}
+  constructor(private readonly traffic: Traffic) {}
 
   /** Returns nothing if the line grows faster than it moves. */
   join(share: number, key: string, onFirst: () => void): Ticket | undefined {
     const name = `${share}:${key}`;
     const { line, backlog } = this.#byKey.get(name) ?? {
       line: new Set<() => void>(),
-      backlog: new Backlog(LEAST_LIMIT, this.callsInProgress, TOLERATED_MS),
+      backlog: new Backlog(LEAST_LIMIT, this.traffic, TOLERATED_MS),
     };
     if (backlog.isFull) return undefined;
     this.#byKey.set(name, { line, backlog });

@@ -30,6 +30,7 @@ class OverloadTest extends ClientStory {
     private long nowMillis;
     private long time = 100;
     private int distanceMillis;
+    private int capacityPerStep = CAPACITY_PER_STEP;
     private boolean stalled;
     private boolean everyOtherLoses;
     private int started;
@@ -78,6 +79,48 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
+    void aSlowSpellOfFourSecondsCostsTimeAndRefusesNothing() {
+        List<CompletableFuture<Outcome<Integer>>> hot = new ArrayList<>();
+        Runnable usualLoad = () -> {
+            start(5);
+            if (nowMillis % 50 == 0) {
+                hot.add(rewriteTheHotSlot());
+            }
+        };
+        run(2, usualLoad);
+        capacityPerStep = 1;
+        run(4, usualLoad);
+        capacityPerStep = CAPACITY_PER_STEP;
+        run(6, usualLoad);
+        run(1, () -> {});
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isEqualTo(started);
+        assertThat(hot).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
+    }
+
+    @Test
+    void aSpellOfSlowRoundsRefusesNothingThoughItShutsTheWindow() {
+        run(2, () -> start(5));
+        distanceMillis = 500;
+        run(4, () -> start(5));
+        distanceMillis = 0;
+        run(6, () -> start(5));
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isEqualTo(started);
+    }
+
+    @Test
+    void aClusterThatStaysSlowIsAnOverloadedOne() {
+        run(2, () -> start(5));
+        capacityPerStep = 2;
+        run(7, () -> start(5));
+
+        assertThat(failed).hasSizeGreaterThan(500).allMatch(OverloadTest::isOverloaded);
+    }
+
+    @Test
     void aClusterThatMovesFarAwayIsNotTakenForAnOverloadedOneForLong() {
         run(2, () -> start(5));
         distanceMillis = 200;
@@ -96,10 +139,7 @@ class OverloadTest extends ClientStory {
         run(15, () -> {
             start(5);
             for (int i = 0; i < 3; i++) {
-                hot.add(client.transactAsync(tx -> {
-                    write(tx, "yard", "slot", read(tx, "yard", "slot").length() + "/" + tx.id());
-                    return 0;
-                }));
+                hot.add(rewriteTheHotSlot());
             }
         });
         run(2, () -> start(5));
@@ -127,6 +167,13 @@ class OverloadTest extends ClientStory {
 
         assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isNotEmpty();
         assertThat(committed).isGreaterThan(1_000);
+    }
+
+    private CompletableFuture<Outcome<Integer>> rewriteTheHotSlot() {
+        return client.transactAsync(tx -> {
+            write(tx, "yard", "slot", read(tx, "yard", "slot").length() + "/" + tx.id());
+            return 0;
+        });
     }
 
     private static boolean isOverloaded(Outcome<?> outcome) {
@@ -162,7 +209,7 @@ class OverloadTest extends ClientStory {
             }
             loop.passMillis(STEP_MILLIS);
             nowMillis += STEP_MILLIS;
-            for (int served = 0; served < CAPACITY_PER_STEP && canServe(); served++) {
+            for (int served = 0; served < capacityPerStep && canServe(); served++) {
                 Attempt attempt = atCluster.remove().attempt();
                 if (everyOtherLoses && served % 2 == 0) {
                     gateway.send(new ToProcess.Denied(

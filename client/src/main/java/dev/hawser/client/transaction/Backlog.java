@@ -9,11 +9,14 @@ import dev.hawser.kernel.runtime.Micros;
  * application starts work faster than it ends, and a queue that is over its tolerance is cut to what it serves in a second. A limit on the length
  * or the wait alone would also refuse those who do no harm: a caller that keeps a fixed number in progress, a single
  * burst, or what piles up during a stall.
+ *
+ * <p>By the rate of a slow spell any queue looks long, so growth that comes in one is not held against it.
  */
 final class Backlog {
     private static final long LONG_WAIT_MICROS = Micros.ofSeconds(1);
     private static final int NO_LIMIT = Integer.MAX_VALUE;
 
+    private final Door door;
     private final int leastLimit;
     private final long toleratedMicros;
     private int length;
@@ -24,7 +27,8 @@ final class Backlog {
     private volatile boolean full;
 
     /** A queue is never full while it is shorter than the least limit, nor before it holds more work than is tolerated. */
-    Backlog(int leastLimit, long toleratedMicros) {
+    Backlog(Door door, int leastLimit, long toleratedMicros) {
+        this.door = door;
         this.toleratedMicros = toleratedMicros;
         this.leastLimit = leastLimit;
     }
@@ -33,17 +37,15 @@ final class Backlog {
         full = ++length >= maxLength;
     }
 
-    /** Notes that a call leaves, while so many are in progress. */
-    void onLeft(long joinedMicros, long nowMicros, int calls) {
+    void onLeft(long joinedMicros, long nowMicros) {
         length--;
         leftSince++;
         if (length == 0) {
             relax();
         } else if (maxCalls != NO_LIMIT) {
-            review(nowMicros, calls);
+            review(nowMicros);
         } else if (nowMicros - joinedMicros >= LONG_WAIT_MICROS) {
-            // Even a steady load comes unevenly.
-            maxCalls = calls + calls / 16 + 2;
+            noteCalls();
             startCounting(nowMicros);
         }
         full = length >= maxLength;
@@ -58,7 +60,7 @@ final class Backlog {
         return full;
     }
 
-    private void review(long nowMicros, int calls) {
+    private void review(long nowMicros) {
         long countedMicros = nowMicros - countedSinceMicros;
         if (countedMicros < LONG_WAIT_MICROS / 2) {
             return;
@@ -67,10 +69,18 @@ final class Backlog {
         boolean isOverlong = length * countedMicros > leftSince * toleratedMicros;
         if (length < served / 2) {
             relax();
-        } else if (maxLength != NO_LIMIT || (isOverlong && calls > maxCalls)) {
+        } else if (maxLength == NO_LIMIT && door.mayBeInSlowSpell(nowMicros)) {
+            noteCalls();
+        } else if (maxLength != NO_LIMIT || (isOverlong && door.callsInProgress() > maxCalls)) {
             maxLength = Math.max(leastLimit, served);
         }
         startCounting(nowMicros);
+    }
+
+    private void noteCalls() {
+        int calls = door.callsInProgress();
+        // Even a steady load comes unevenly.
+        maxCalls = calls + calls / 16 + 2;
     }
 
     private void startCounting(long nowMicros) {

@@ -37,7 +37,7 @@ final class Crowds {
     void onStage(Call call, Stage next, long nowMicros) {
         if (call.crowd != null && isCrowd(call.stage)) {
             Backlog left = Objects.requireNonNull(backlogs.get(call.crowd));
-            left.onLeft(call.stageSinceMicros, nowMicros, door.callsInProgress());
+            left.onLeft(call.stageSinceMicros, nowMicros);
             if (left.isEmpty()) {
                 backlogs.remove(call.crowd);
             }
@@ -47,7 +47,7 @@ final class Crowds {
             if (call.crowd != null) {
                 backlogs.computeIfAbsent(
                                 call.crowd,
-                                unused -> new Backlog(next == Stage.IN_LINE ? 1 : LEAST_TURNS, TOLERATED_MICROS))
+                                unused -> new Backlog(door, next == Stage.IN_LINE ? 1 : LEAST_TURNS, TOLERATED_MICROS))
                         .onJoined();
             }
         }

@@ -12,14 +12,20 @@ final class Door {
     private static final String TOO_FAST =
             "This connection starts transactions faster than the cluster commits them. Slow down, and try again.";
 
-    /** A slow spell, as when a server takes over, leaves less than this. Twice the capacity has piled up more by the time it shows. */
     private static final long TOLERATED_MICROS = Micros.ofSeconds(2);
 
+    /** A queue that is younger is only a burst. */
+    private static final long SHORTEST_SPELL_MICROS = Micros.ofMillis(500);
+
+    /** A server that takes over is up to speed sooner. It is half the usual deadline, so whoever waits it out has time left. */
+    private static final long LONGEST_SPELL_MICROS = Micros.ofSeconds(5);
+
     /** That of the calls which wait for room to be sent. */
-    final Backlog backlog = new Backlog(Window.MIN_SIZE, TOLERATED_MICROS);
+    final Backlog backlog = new Backlog(this, Window.MIN_SIZE, TOLERATED_MICROS);
 
     private final AtomicInteger inProgress = new AtomicInteger();
     private volatile boolean hasQueue;
+    private long queueSinceMicros;
 
     /** Counts a call in, and returns why it is refused, or null. Either way it must be counted out. */
     @Nullable
@@ -44,7 +50,17 @@ final class Door {
         return hasQueue;
     }
 
-    void setHasQueue(boolean hasQueue) {
-        this.hasQueue = hasQueue;
+    /** Only for the loop. */
+    void setHasQueue(boolean hasQueue, long nowMicros) {
+        if (hasQueue != this.hasQueue) {
+            this.hasQueue = hasQueue;
+            queueSinceMicros = nowMicros;
+        }
+    }
+
+    /** Tells whether all work is held up, but not yet for longer than a cluster is slow in passing. Only for the loop. */
+    boolean mayBeInSlowSpell(long nowMicros) {
+        long ageMicros = nowMicros - queueSinceMicros;
+        return hasQueue && ageMicros >= SHORTEST_SPELL_MICROS && ageMicros < LONGEST_SPELL_MICROS;
     }
 }

@@ -74,16 +74,14 @@ final class Sender {
         call.admitted |= next != Stage.UNSENT;
         if (call.stage == Stage.UNSENT) {
             unsent.remove(call);
-            door.backlog.onLeft(call.stageSinceMicros, nowMicros, door.callsInProgress());
+            door.backlog.onLeft(call.stageSinceMicros, nowMicros);
         }
         if (next == Stage.UNSENT) {
             call.waitedForRoom = true;
             unsent.add(call);
             door.backlog.onJoined();
         }
-        if (door.hasQueue() == unsent.isEmpty()) {
-            door.setHasQueue(!unsent.isEmpty());
-        }
+        door.setHasQueue(!unsent.isEmpty(), nowMicros);
     }
 
     void setTakesRoom(Call call, boolean takesRoom) {

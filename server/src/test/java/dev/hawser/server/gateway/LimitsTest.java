@@ -12,14 +12,17 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Validate;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -144,5 +147,40 @@ class LimitsTest {
             scene.runMillis(1);
         }
         assertThat(process.take(Refused.class)).isEmpty();
+    }
+
+    @Test
+    void aSlowSpellAtTheUsualLoadIsNotTakenForOverloadUnlessItLasts() {
+        var group = new QueueingGroup();
+        group.takeAnAttemptEachMilli(1_000, 1_000);
+        group.takeAnAttemptEachMilli(3_000, 250);
+        group.takeAnAttemptEachMilli(2_000, 4_000);
+        assertThat(process.take(Refused.class)).isEmpty();
+
+        group.takeAnAttemptEachMilli(7_000, 250);
+        assertThat(process.take(Refused.class)).isNotEmpty();
+    }
+
+    /** The first group, voting on attempts in the order of their arrival. */
+    private final class QueueingGroup {
+        private final Set<TxId> seen = new HashSet<>();
+        private final Deque<Attempt> queue = new ArrayDeque<>();
+
+        void takeAnAttemptEachMilli(int forMillis, int votesPerSecond) {
+            for (int millis = 0; millis < forMillis; millis++) {
+                scene.submit(process, scene.yard);
+                for (Validate validate : scene.first.take(Validate.class)) {
+                    if (seen.add(validate.attempt().id())) {
+                        queue.add(validate.attempt());
+                    }
+                }
+                int due = (millis + 1) * votesPerSecond / 1_000 - millis * votesPerSecond / 1_000;
+                for (int served = 0; served < due && !queue.isEmpty(); served++) {
+                    scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
+                }
+                scene.first.take(ToGroup.class);
+                scene.runMillis(1);
+            }
+        }
     }
 }

@@ -6,6 +6,9 @@ import dev.hawser.kernel.runtime.Micros;
  * Watches how long one group takes to vote. While most votes are slow, the group is given only as much as it gets
  * through in half a second, which keeps it busy and keeps the wait bounded whatever its capacity is.
  *
+ * <p>A group that turns slow under no more than it carried before is first given a few seconds. It probably has a new leader,
+ * whose code is not yet optimised, and will work off what piles up.
+ *
  * <p>Clients hold back long before this. It is for those that don't, and for crowds of which each sends little.
  */
 final class GroupLoad {
@@ -14,9 +17,21 @@ final class GroupLoad {
     private static final long STALL_MICROS = Micros.ofMillis(300);
     private static final long STALLS_APART_MICROS = Micros.ofSeconds(3);
     private static final int MIN_LIMIT = 256;
+    private static final int NO_LIMIT = Integer.MAX_VALUE;
+    private static final int WINDOWS_OF_A_SLOW_SPELL = 10;
+    private static final double CARRIED_DECAY = 0.95;
+
+    /** Even a steady load comes unevenly. */
+    private static final double UNEVENNESS = 1.5;
 
     private int awaited;
-    private int limit = Integer.MAX_VALUE;
+    private int limit = NO_LIMIT;
+
+    /** The most votes of a recent window in which they were quick. */
+    private double carried;
+
+    private int slowWindows;
+    private long askedSinceQuick;
     private long usualMicros;
     private long votedAtMicros;
     private long stallEndedAtMicros = Long.MIN_VALUE;
@@ -31,6 +46,7 @@ final class GroupLoad {
 
     void asked() {
         awaited++;
+        askedSinceQuick++;
     }
 
     void voted(long askedAtMicros, long nowMicros) {
@@ -66,7 +82,15 @@ final class GroupLoad {
         if (nowMicros - windowStartMicros < WINDOW_MICROS) {
             return;
         }
-        limit = slowVotes > votes / 2 ? Math.max(MIN_LIMIT, votes) : Integer.MAX_VALUE;
+        if (slowVotes > votes / 2) {
+            slowWindows++;
+            limit = mayBeInSlowSpell() ? NO_LIMIT : Math.max(MIN_LIMIT, votes);
+        } else {
+            limit = NO_LIMIT;
+            carried = Math.max(votes, CARRIED_DECAY * carried);
+            slowWindows = 0;
+            askedSinceQuick = 0;
+        }
         if (votes > 0) {
             usualMicros = totalMicros / votes;
         }
@@ -74,5 +98,11 @@ final class GroupLoad {
         votes = 0;
         slowVotes = 0;
         totalMicros = 0;
+    }
+
+    private boolean mayBeInSlowSpell() {
+        return limit == NO_LIMIT
+                && slowWindows <= WINDOWS_OF_A_SLOW_SPELL
+                && askedSinceQuick <= UNEVENNESS * carried * slowWindows;
     }
 }
