@@ -55,6 +55,10 @@ final class Queues {
         ticket.stage = Ticket.Stage.RACING;
     }
 
+    boolean hasOlderAtFront(Ticket ticket) {
+        return nearestOlder(ticket, frontClaims, Claim.Mode::conflictsWith) != null;
+    }
+
     /** Returns the granted tickets that read what the given one writes. */
     Set<Ticket> grantedReadersOf(Ticket writer) {
         Set<Ticket> readers = new LinkedHashSet<>();

@@ -1,9 +1,11 @@
 package dev.hawser.server.store.turns;
 
+import dev.hawser.kernel.runtime.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Decides when the late holder of a turn is <em>raced</em>: the next in its queue gets a turn too, and whichever attempt
@@ -15,8 +17,11 @@ import java.util.TreeSet;
 final class Races {
     private static final double MEDIANS_UNTIL_LATE = 1.5;
 
-    /** A lease has room for the holder's own body, so a process that is known to be slow is not taken for a late one. */
-    private static final int LEAST_PART_OF_LEASE = 4;
+    /**
+     * A lease is twice what its holder expects to need, and 10 ms to spare. Only the spare part is cut, so a slow body or a
+     * long link is never taken for a late one.
+     */
+    private static final long LEASE_CUT_MICROS = Micros.ofMillis(8);
 
     private static final double MEDIAN_STEP = 1 + 1.0 / 16;
 
@@ -39,7 +44,7 @@ final class Races {
         long leaseMicros = ticket.request.leaseMicros();
         if (leaseMicros > 0 && ticket.leadsQueue()) {
             long usualMicros = medianMicros == 0 ? leaseMicros : (long) (MEDIANS_UNTIL_LATE * medianMicros);
-            ticket.lateAtMicros = ticket.grantedAtMicros + Math.max(usualMicros, leaseMicros / LEAST_PART_OF_LEASE);
+            ticket.lateAtMicros = ticket.grantedAtMicros + Math.max(usualMicros, leaseMicros - LEASE_CUT_MICROS);
             watched.add(ticket);
         }
     }
@@ -58,13 +63,18 @@ final class Races {
         }
     }
 
-    /** Returns the granted tickets that are to be raced from now on. */
-    List<Ticket> takeLate(long nowMicros) {
+    /**
+     * Returns the granted tickets that are to be raced from now on.
+     *
+     * @param olderIsNext tells that the rival would be older, as the loser of the last race is. An older turn holds a
+     *     younger attempt off, so that would be no race but a fresh start, and would make the next loser.
+     */
+    List<Ticket> takeLate(long nowMicros, Predicate<Ticket> olderIsNext) {
         List<Ticket> late = new ArrayList<>(0);
         while (turnsSaved >= TURNS_PER_RACE && !watched.isEmpty() && watched.first().lateAtMicros <= nowMicros) {
             Ticket ticket = watched.first();
             watched.remove(ticket);
-            if (ticket.stage == Ticket.Stage.GRANTED) {
+            if (ticket.stage == Ticket.Stage.GRANTED && !olderIsNext.test(ticket)) {
                 turnsSaved -= TURNS_PER_RACE;
                 late.add(ticket);
             }

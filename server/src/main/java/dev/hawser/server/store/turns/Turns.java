@@ -105,7 +105,7 @@ public final class Turns {
         for (Ticket late = leases.overdue(now); late != null; late = leases.overdue(now)) {
             leave(late.request.id(), Integer.MAX_VALUE);
         }
-        races.takeLate(now).forEach(queues::startRace);
+        races.takeLate(now, queues::hasOlderAtFront).forEach(queues::startRace);
     }
 
     /** Ends the id's turn because its attempt has been admitted, whose place in the log protects it as the turn did. */

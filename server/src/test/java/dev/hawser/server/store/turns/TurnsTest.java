@@ -20,6 +20,7 @@ class TurnsTest {
     private static final Key HOT = Key.of("hot");
     private static final Key OTHER = Key.of("other");
     private static final long LEASE_MICROS = Micros.ofMillis(30);
+    private static final long LATE_MICROS = Micros.ofMillis(22);
 
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
@@ -191,7 +192,7 @@ class TurnsTest {
     void aLateHolderAtTheHeadOfAQueueIsRacedByTheNext() {
         List<Attempt> queue = queueWithHistory();
 
-        passTime(LEASE_MICROS / 4 - 1);
+        passTime(LATE_MICROS - 1);
         assertThat(granted).endsWith(queue.get(0).id());
 
         passTime(1);
@@ -201,7 +202,7 @@ class TurnsTest {
     @Test
     void whenTheLateHolderWinsTheQueueDoesNotWaitForTheLoser() {
         List<Attempt> queue = queueWithHistory();
-        passTime(LEASE_MICROS / 4);
+        passTime(LATE_MICROS);
 
         assertThat(turns.holdOff(queue.get(0), false)).isNull();
         turns.handOn(queue.get(0).id());
@@ -213,7 +214,7 @@ class TurnsTest {
     @Test
     void theLoserOfARaceIsKeptOutOfTheLogWhileTheWinnerIsOnItsWay() {
         List<Attempt> queue = queueWithHistory();
-        passTime(LEASE_MICROS / 4);
+        passTime(LATE_MICROS);
 
         turns.handOn(queue.get(1).id());
         admitted.add(new Command.Validate(List.of(1), queue.get(1), true));
@@ -226,11 +227,28 @@ class TurnsTest {
         queueWithHistory();
         granted.clear();
 
-        for (int i = 0; i < 3; i++) {
-            passTime(LEASE_MICROS / 4);
-        }
+        passTime(LATE_MICROS);
+        passTime(LATE_MICROS);
 
         assertThat(granted).as("nine turns have earned one race").hasSize(1);
+    }
+
+    @Test
+    void aHolderIsNotRacedByAnOlderTicketThatWouldShutItOut() {
+        Attempt returningLoser = increment();
+        List<Attempt> queue = queueWithHistory();
+        passTime(1_000);
+        queue(returningLoser);
+
+        now += LATE_MICROS;
+        turns.endOverdue();
+
+        assertThat(turns.holdOff(queue.get(0), false))
+                .as("it still has its turn")
+                .isNull();
+        assertThat(turns.isAwaited(returningLoser.id()))
+                .as("the queue has not moved up")
+                .isFalse();
     }
 
     /** Serves eight quick turns, and returns those who still queue. The first has just been granted. */
