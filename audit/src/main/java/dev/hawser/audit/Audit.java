@@ -10,6 +10,7 @@ import dev.hawser.audit.fault.Layout;
 import dev.hawser.audit.fault.Network;
 import dev.hawser.audit.fault.ServerFaults;
 import dev.hawser.audit.fault.Switchboard;
+import dev.hawser.audit.record.Event.Condition;
 import dev.hawser.audit.record.Recorder;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
@@ -99,7 +100,10 @@ final class Audit {
             ServerFaults faults = new ServerFaults(
                     cluster, layout, network, endpoint, diary, new Random(dice.nextLong()), settings.patience);
             try (Consoles consoles = consoles(proxied)) {
-                work(consoles, clientFaults(consoles, network, founders), () -> inflictAll(faults));
+                work(
+                        consoles,
+                        clientFaults(consoles, network, founders),
+                        () -> diary.during(Condition.FAULTS_KNOWN, "from now on", () -> inflictAll(faults)));
             }
             diary.say("shortcuts dialled: " + (layout.secured() ? "hidden by TLS" : network.shortcuts()));
             settle(master);

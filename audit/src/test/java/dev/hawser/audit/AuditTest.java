@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AuditTest {
     /** These rest on a machine that keeps up, and speed is not for a test to judge. */
-    private static final Set<Promise> TIMED = EnumSet.of(Promise.DEADLINE, Promise.FAILOVER);
+    private static final Set<Promise> TIMED = EnumSet.of(Promise.DEADLINE, Promise.FAILOVER, Promise.CALM);
 
     @Test
     void realServersKeepTheirPromisesWhenOneLosesItsDisk(@TempDir Path folder) throws IOException {

@@ -22,7 +22,7 @@ public final class Diary {
     }
 
     /** Records that a condition holds for as long as the action takes. */
-    void during(Condition condition, String target, Runnable action) {
+    public void during(Condition condition, String target, Runnable action) {
         say(condition + " " + target);
         long fromNanos = System.nanoTime();
         try {

@@ -74,6 +74,10 @@ public enum Promise {
             "Losing a minority fails no transaction",
             "kills, freezes, cuts, a server replaced; default deadline",
             "transactions"),
+    CALM(
+            "Between faults no transaction fails",
+            "contention, and servers on their way back; default deadline",
+            "transactions"),
     ZONE_FAILOVER(
             "Losing a zone fails no transaction",
             "all its servers killed, frozen or cut off; default deadline",

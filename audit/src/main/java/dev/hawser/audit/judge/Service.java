@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -59,6 +60,7 @@ final class Service {
             case NO_MAJORITY -> checkNoCommits(Promise.MAJORITY, span);
             case FORGETFUL_MAJORITY -> checkNoCommits(Promise.CATCHES_UP, span);
             case ONE_SERVER_LOST -> checkNoFailures(Promise.FAILOVER, span);
+            case FAULTS_KNOWN -> checkNoFailures(Promise.CALM, span, work -> !meetsBearableFault(work));
             case ONE_ZONE_LOST -> checkNoFailures(Promise.ZONE_FAILOVER, span);
             case PATH_BROKEN -> checkNoFailures(Promise.BYPASS, span);
             case PLANNED_CHANGE -> checkNoFailures(Promise.PLANNED_CHANGE, span);
@@ -73,10 +75,21 @@ final class Service {
         within(span).forEach(work -> verdict.check(promise, work.told() != Result.COMMITTED, () -> span + " " + work));
     }
 
+    private boolean meetsBearableFault(Work work) {
+        return history.spans.stream()
+                .anyMatch(
+                        span -> BEARABLE.contains(span.condition()) && work.overlaps(span.fromNanos(), span.toNanos()));
+    }
+
     private void checkNoFailures(Promise promise, Event.Span span) {
+        checkNoFailures(promise, span, work -> true);
+    }
+
+    private void checkNoFailures(Promise promise, Event.Span span, Predicate<Work> isConcerned) {
         for (Work work : history.works.values()) {
             if (work.overlaps(span.fromNanos(), span.toNanos())
                     && work.began.deadlineNanos() >= DEFAULT_DEADLINE_NANOS
+                    && isConcerned.test(work)
                     && !isExcused(work)) {
                 boolean ranOutOfTime =
                         work.ended != null && List.of("CONFLICT", "IN_DOUBT").contains(work.ended.reason());

@@ -81,6 +81,8 @@ public sealed interface Event {
     enum Condition {
         /** A fault about which nothing but safety is promised. */
         FAULT,
+        /** Every fault of the servers has a span of its own, so at other times they are well or on their way back. */
+        FAULTS_KNOWN,
         ONE_SERVER_LOST,
         ONE_ZONE_LOST,
         /** Some servers cannot reach each other, and another reaches them all. */

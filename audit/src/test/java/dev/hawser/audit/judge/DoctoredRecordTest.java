@@ -205,6 +205,7 @@ class DoctoredRecordTest {
                                 : List.of(receipt(0, "a"), receipt(1, "a")));
             case LATE_COMMITS -> toldAfterADoubt(new Event.Told("a", 20, 30, !doctored), Set.of(0));
             case ZONE_FAILOVER -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.ONE_ZONE_LOST, 2, 5);
+            case CALM -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.FAULTS_KNOWN, 2, 5);
             case BYPASS -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.PATH_BROKEN, 2, 5);
             case CUT_OFF_READS ->
                 story.span(Condition.CLIENT_CUT_OFF, 2, 5).add(view(Occasion.LATEST, 4, doctored ? 3 : 1.9, 10));
