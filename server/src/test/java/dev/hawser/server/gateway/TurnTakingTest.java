@@ -174,8 +174,22 @@ class TurnTakingTest {
         assertThat(reader.take(TurnGranted.class)).hasSize(2);
     }
 
+    @Test
+    void aProcessWhoseTurnAnotherTakesUnderTheSameIdIsToldToGoAhead() {
+        TxId id = ask(process, 0, yard);
+        ScriptedProcess adopter = scene.process(yard);
+
+        ask(adopter, id, yard);
+
+        assertThat(process.takeOne(TurnGranted.class).id()).isEqualTo(id);
+        assertThat(adopter.take(TurnGranted.class)).isEmpty();
+    }
+
     private TxId ask(ScriptedProcess asker, int owner, ShareEntry... shares) {
-        TxId id = scene.newId(owner);
+        return ask(asker, scene.newId(owner), shares);
+    }
+
+    private TxId ask(ScriptedProcess asker, TxId id, ShareEntry... shares) {
         List<Claim> claims = Arrays.stream(shares)
                 .map(share -> new Claim(share.id(), Key.of("k"), Claim.Mode.READ))
                 .toList();

@@ -62,8 +62,11 @@ public final class Turns {
 
     private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank) {
         Turn earlier = turns.get(ask.id());
-        if (earlier != null) {
+        if (earlier != null && earlier.taker == taker) {
             earlier.leave();
+        } else if (earlier != null) {
+            // Two processes have one id, and the one that is put out would otherwise wait until its deadline.
+            earlier.forfeit();
         }
         Map<Integer, List<Claim>> claimsByGroup = new TreeMap<>();
         boolean asReader = false;
