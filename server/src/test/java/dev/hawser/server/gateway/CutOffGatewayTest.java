@@ -7,6 +7,9 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToProcess.Pulse;
 import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,23 @@ class CutOffGatewayTest {
 
         assertThat(process.closed).isTrue();
         assertThat(process.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+    }
+
+    @Test
+    void oldAnswersThatStraggleInDoNotKeepItsProcesses() {
+        Attempt done = scene.submit(process, scene.yard);
+        scene.first.vote(done, new Vote.Committed(Scene.START));
+        scene.runMillis(500);
+        long oldRound = scene.first.take(ToGroup.AskLatest.class).get(0).round();
+        scene.first.hearing = false;
+        scene.second.hearing = false;
+
+        scene.runMillis(1_000);
+        scene.first.vote(done, new Vote.Committed(Scene.START));
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound));
+        scene.runMillis(700);
+
+        assertThat(process.closed).isTrue();
     }
 
     @ParameterizedTest

@@ -39,6 +39,9 @@ final class ScriptedLeader {
     /** Whether it hears the gateway. Without, it goes on announcing and feeding. */
     boolean hearing = true;
 
+    /** Whether its feed gets through. Without, it still answers questions. */
+    boolean feeding = true;
+
     boolean servingCopies = true;
 
     /** How long its log takes for a batch. */
@@ -167,7 +170,7 @@ final class ScriptedLeader {
     }
 
     private void sendFeed() {
-        while (sentIndex != 0 && sentIndex < index) {
+        while (feeding && sentIndex != 0 && sentIndex < index) {
             Feed next = feedByPreviousIndex.get(sentIndex);
             toHub(next != null ? next : new ToHub.FeedStart(group, index, closed));
             sentIndex = next != null ? next.index() : index;

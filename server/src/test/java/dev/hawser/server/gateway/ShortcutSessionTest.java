@@ -92,6 +92,23 @@ class ShortcutSessionTest {
         assertThat(main.takeOne(ToProcess.HotKey.class)).isEqualTo(new ToProcess.HotKey(yard.id(), HOT, "server11"));
     }
 
+    @Test
+    void itIsToldWhileTheGatewayHasLostItsPlaceInAFeed() {
+        scene.first.feeding = false;
+        scene.runMillis(600);
+        assertThat(unavailableByShortcut()).containsExactly(yard.id());
+
+        scene.first.feeding = true;
+        scene.runMillis(300);
+        assertThat(unavailableByShortcut()).isEmpty();
+    }
+
+    private List<Integer> unavailableByShortcut() {
+        shortcut.take(ToProcess.Pulse.class);
+        shortcut.probe();
+        return shortcut.takeOne(ToProcess.Pulse.class).unavailable();
+    }
+
     private TxId ask(ScriptedProcess asker) {
         TxId id = scene.newId(0);
         var claim = new Claim(yard.id(), HOT, Claim.Mode.WRITE);

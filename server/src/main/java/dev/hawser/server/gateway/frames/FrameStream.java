@@ -116,7 +116,9 @@ public final class FrameStream {
     /** A shortcut has the main session to fall back on, so it is told of anything that could make a turn wait. */
     public List<Integer> unavailableShares() {
         if (!watches) {
-            return open.idsOf(share -> share.tap().window() == null || routes.seemsLeaderless(share.group()));
+            return open.idsOf(share -> share.tap().window() == null
+                    || share.tap().progress().isFeedStalled()
+                    || routes.seemsLeaderless(share.group()));
         }
         return open.unreachableGroup() == null
                 ? List.of()

@@ -27,6 +27,11 @@ final class FeedCursor {
         return started;
     }
 
+    /** Tells whether the feed has stood still for so long that it was asked for again, and has not moved since. */
+    boolean isStalled() {
+        return stallLimitTicks > FIRST_STALL_TICKS;
+    }
+
     long index() {
         return index;
     }

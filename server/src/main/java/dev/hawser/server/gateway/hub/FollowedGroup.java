@@ -169,6 +169,7 @@ final class FollowedGroup {
             return;
         }
         cursor.tick();
+        progress.setFeedStalled(cursor.isStalled());
         copier.tick();
         List<HeldShare> due = shares.values().stream()
                 .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > limitBytes)

@@ -30,6 +30,8 @@ public final class GroupProgress {
     private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean blamed;
+    private volatile boolean feedStalled;
+    private long highestHeardRound;
     private long fedAtMicros;
     private int fullFeedsInARow;
 
@@ -83,6 +85,25 @@ public final class GroupProgress {
     /** Tells whether what needs the group is refused, rather than kept waiting. */
     public boolean isUnreachable() {
         return blamed && silenceMicros() > UNREACHABLE_MICROS;
+    }
+
+    /** Tells whether the gateway has lost its place in the feed, so that its copies of the group's shares stand still. */
+    public boolean isFeedStalled() {
+        return feedStalled;
+    }
+
+    void setFeedStalled(boolean stalled) {
+        feedStalled = stalled;
+    }
+
+    /** Notes an answer to a round, and tells whether it is news. One that later answers have overtaken may be seconds old. */
+    boolean heardIn(long round) {
+        if (round < highestHeardRound) {
+            return false;
+        }
+        highestHeardRound = round;
+        heard();
+        return true;
     }
 
     /** Notes an answer from the group's leader, which shows that the way is open in both directions. */

@@ -158,9 +158,9 @@ public final class Hub {
             clock.witness(latest.time());
             progress(latest.group()).answered(latest.round(), latest.time());
             loggedTime = Math.max(loggedTime, latest.time());
-            heardFrom(latest.group());
+            heardFrom(latest.group(), latest.round());
         } else if (message instanceof Reached reached && hasBegun(reached.round())) {
-            heardFrom(reached.group());
+            heardFrom(reached.group(), reached.round());
         }
     }
 
@@ -168,9 +168,10 @@ public final class Hub {
         return number > firstRound && number <= round.get();
     }
 
-    private void heardFrom(int group) {
-        progress(group).heard();
-        inTouch = loggedTime != 0;
+    private void heardFrom(int group, long answeredRound) {
+        if (progress(group).heardIn(answeredRound)) {
+            inTouch = loggedTime != 0;
+        }
     }
 
     private void leaderChanged(int number) {

@@ -23,7 +23,6 @@ import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToLane;
-import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -133,10 +132,6 @@ public final class Lane {
 
     private void take(int server, ToLane message) {
         if (message instanceof ToLane.Voted voted) {
-            // A leader can say no without its majority, so one on this very server would hide that both are cut off.
-            if (!(voted.vote() instanceof Vote.No)) {
-                services.routes().hub().progress(voted.group()).heard();
-            }
             services.commits().take(voted);
         } else if (message instanceof ToLane.TurnReady ready) {
             services.turns().take(ready);
