@@ -14,6 +14,8 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionTest extends ClientStory {
     @Test
@@ -103,6 +105,23 @@ class ConnectionTest extends ClientStory {
         // The one that is still down is the one that it tries first.
         gateway.down.remove(gateway.dialled.get(gateway.dialled.size() - 1));
         loop.passMillis(100);
+
+        commit(submitted(), 101);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a:1", "b:1"})
+    void aProcessThatWakesAndDialsAFrozenGatewayRefusesNothing(String frozen) {
+        gateway.down.addAll(List.of("a:1", "b:1"));
+        gateway.breakLink();
+        loop.passMillis(8_000);
+        loop.freezeMillis(5_000);
+        gateway.down.clear();
+        gateway.frozen.add(frozen);
+
+        var call = rewriteSlot("!");
+        loop.passMillis(1_250);
 
         commit(submitted(), 101);
         assertThat(done(call)).isInstanceOf(Outcome.Committed.class);

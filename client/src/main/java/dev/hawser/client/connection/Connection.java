@@ -177,6 +177,10 @@ public final class Connection {
             abandon(session, "it does not answer");
         } else if (session != null && session.isWelcomed()) {
             tend(session);
+        } else if (session != null && health.hasJustWoken()) {
+            // Its patience after a pause is as short as that for a welcome, so one frozen gateway would use it all up.
+            // At other times a slow welcome is more likely a herd's doing, which scouts would add to.
+            lookout.onProbed(session);
         }
         health.review();
     }
