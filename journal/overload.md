@@ -121,8 +121,11 @@ These are all the runs with the rules as they now are, and by the stricter measu
 | 0.02, 6 | 4,509 | 90% | 3.8 s | It rose too |
 | 0.02, 6 | 5,177 | 100% | 1.7 s | |
 | 0.05, 16 | 16,140 | 92% | 1.9 s | A later build, whose queue for room tolerates two seconds of work |
+| 0.05, five servers of 2 cores on machines of their own | | | | Stopped by a time limit before its report |
+| The same | 7,786 | **89%** | 3.9 s | |
+| The same | 10,441 | 92% | 3.9 s | |
 
-**So one run still missed 90%**, though by rising and not by sinking. Whether the compiler or the host caused that, we could not tell, and there was no quiet machine to repeat it on.
+**So two runs still missed 90%**, the first by rising and not by sinking. Whether the compiler or the host caused that, we could not tell.
 
 Not solved: when the capacity itself halves for several seconds, no attempt is quick, and processes still accept up to three times the delay until the overload ends.
 

@@ -37,12 +37,14 @@ Each row is one run.
 ## Races
 
 When the holder at the head of a queue is late, the leader grants the next turn too, and takes whichever attempt comes first. That is safe, as turns are only advice. *Late* is one and a half
-times the median turn, and no less than a quarter of the holder's lease. The loser queues again at its old rank with twice the lease, so a slow process soon gets a turn that nobody races.
+times the median turn, and no less than twice what the holder itself expects to need. The loser queues again at its old rank with twice the lease, so a slow process soon gets a turn that nobody races.
 
 A shorter lease alone is not the same. If the late holder won, the queue would wait for the loser's doomed attempt. If it lost, its own attempt would enter the log and cost the next holder a round.
 So the winner ends the loser's claim at once, and the loser's attempt is denied without being validated in the log.
 
 Each race wastes a run of a body, and `storm` may waste only 0.2 a commit beyond its first. So six turns earn one race. In `peak` the other hot classes' turns earn plenty.
+
+The next two tables are of the first version, which [raced too soon](#what-was-wrong-at-first).
 
 **In the simulation**, 30 writers on one object for 10 s, with a part of all messages delayed by up to 60 ms:
 
@@ -71,3 +73,28 @@ We had reckoned on 40%, from independent delays. It is mostly 5 to 15%, and the 
 The last three rows also show what the network must do. From a process to its lane took a mean of 0.85, 1.0 and 1.2 ms in them. So a steady round trip of 1.7 ms met the target, and one of 2.4 did not. They are single short runs, with races on for half the time.
 
 **A false alarm.** Two of the delayed runs left a few transactions waiting until their deadline. The code that made the delay dropped a message now and then, which no real link does. With that mended, two runs left none.
+
+## What was wrong at first
+
+**It raced slow bodies half way through.** The least wait was a quarter of the lease, which is half of what the holder expects to need. We had reckoned that doubling the lease would soon mend that. It does for 100 ms, at two more runs,
+but a body of 3 s ran out of its deadline. `NobodyStarvesTest` said so, once the whole suite was run: we had run only the tests with "turn" or "storm" in their names. Now only the lease's fixed slack is cut.
+
+**A loser could make the next loser.** It comes back as the oldest. If it then raced a late holder, its older turn shut that holder's attempt out, which is a fresh start and no race. Now nobody is raced by an older ticket.
+
+## Across machines
+
+`storm`, with three servers of 4 cores and all 400 writers on one machine of 8, over a tunnel in user space. First the code without races and the first version took turns, 15 s each. The writers' host withheld half their processor time.
+
+| | Commits a second | Attempts a commit | Jain |
+|---|---|---|---|
+| Before (`edf5674`) | 78; 89; 72 | 2.04; 2.02; 2.04 | 0.99; 0.98; 0.97 |
+| First version (`111fa33`) | 66; 75; 61 | 2.20; 2.20; 2.15 | 0.96; 0.98; 0.96 |
+
+That is **15% worse**, with every race that is allowed being run. It made us look for the second mistake above. Then we changed the rule every 5 s within runs of two minutes.
+
+| Commits a second | No races | First version | No race by an older ticket | An older ticket races, but shuts nobody out |
+|---|---|---|---|---|
+| Writers on a host with time to spare | 178 | 175 | 177 | 175 |
+| Writers' host withholds a third; the last two columns also cut only the slack | 144 | 151 | **153** | 153 |
+
+We took the third: the fourth lets the oldest lose again. The host was never again as starved as in the first runs, so **we have not shown that the mended rule cures that loss**, nor that races caused it, as the two versions differ in more.

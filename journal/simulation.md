@@ -40,6 +40,10 @@ None gave a wrong answer. All cost progress.
    hold attempts back, so the time reached the leader too late, and the test passed without the fix.
 7. **An honest resolve failed** at a gateway that had yet to hear of a leap of hours in cluster time. It is now left to the directory, which
    waits. This one came up by chance in a run with a trap planted, and was diagnosed from its message, not replayed. `ResolveTest` pins it.
+8. **A gateway noticed its cut late** (seed 28,419 of 100,000). A vote that had been under way for seconds arrived after the cut, and was taken for a sign of life. Now only an awaited vote counts, and no answer to
+   a round that a later one has overtaken. We had first blamed such an answer, and mending only that left the seed failing. `CutOffGatewayTest` pins both.
+9. **A shortcut was offered by a gateway whose feed stood still** (seed 55,535), as it was backing off from asking for it again. Each grant then waited for the main session's beat, lost its turn, and 66 commits overtook one transaction.
+   The gateway now says so, and the process takes the long way. `ShortcutSessionTest` pins it. With both mended, the same 100,000 seeds passed on `64e6ed9`.
 
 One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 
