@@ -159,9 +159,8 @@ public final class Commits {
         }
         long nowMicros = routes.loop().nowMicros();
         request.voted(nowMicros);
-        // Only an awaited vote shows that the way is open now, as a stray one may be seconds old. And a leader can say
-        // no
-        // without its majority, so one on this very server would hide that both are cut off.
+        // Only an awaited vote shows that the way is open now, as a stray one may be seconds old. And a leader can
+        // say no without its majority, so one on this very server would hide that both are cut off.
         if (!(voted.vote() instanceof Vote.No)) {
             routes.hub().progress(voted.group()).heard();
         }
