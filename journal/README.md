@@ -26,6 +26,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
 | [returning-servers](returning-servers.md) | Why did a server's return cost more than its loss? |
+| [slow-spells](slow-spells.md) | How is a cluster that is slow for a moment told from one that is overloaded? |
+| [piles-of-unknowns](piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? |
 | [handing-over](handing-over.md) | Why did a planned restart stall commits for as long as a crash? |
 | [twins](twins.md) | How is a second server with one id told from a restart? |
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
