@@ -91,7 +91,7 @@ that carried most of the machine's other work, at 265 a second. This is every ru
 | `backup` | shared | passed | **0** | 0.1 s | |
 | `upgrade` | shared | passed | | | |
 | `overload`, the overload | own | passed | 30,001 | 1.1 s | 5,160 a second offered and 3,096 committed, against 2,485 found before. 99 aborted, the rest refused as overload. Normal after 1.5 s |
-| `overload`, adding threads | own | **failed** | 147 | 0.7 s | Refused as overload in two seconds, as the third restarted server took its leads back. **Not mended** |
+| `overload`, adding threads | own | **failed** | 147 | 0.7 s | Refused as overload in two seconds, as the third restarted server took its leads back. Mended [later](#the-fourth-drill) |
 | `crashes` | shared | passed | 27,560 | 79 s | Two outages of all groups. After the second, commits were back about 10 s after the servers listened; the rest was starting JVMs |
 | `majority` | shared | passed | 48,351 | 102 s | Three outages of all groups |
 | `disks` | shared | passed | 0 | 0.5 s | |
@@ -115,7 +115,32 @@ What was wrong this time:
 | Seed | Zones lost | Changes | Result |
 |---|---|---|---|
 | 1 | 2 | 6 | No violation |
-| 2 | 1 | 0 | **A violation:** unknowns took 18.6 s to resolve while a zone was out, and 5 are allowed. The load average was 140, the cluster had had over 40 elections before any fault, and some 600 unknowns had piled up. We blame the machine, but have not shown it |
+| 2 | 1 | 0 | **A violation:** unknowns took 18.6 s to resolve while a zone was out, and 5 are allowed. The load average was 140, the cluster had had over 40 elections before any fault, and some 600 unknowns had piled up. We blamed the machine, [wrongly](piles-of-unknowns.md) |
 | 2 again, on later code that did nothing about this | 7 | 20 | No violation in 37,534 transactions. The slowest unknown took 1.3 s |
 
-Not carried out: anything across real machines, a real loss of power (the page cache survives here), and a rolling upgrade, as no two releases have the same formats yet.
+## The fourth drill
+
+Both failures of the third were the system's: see [slow spells](slow-spells.md) and [piles of unknowns](piles-of-unknowns.md), which also has the runs of `torture` before and after. This is every run of the drill on the mended code.
+Cores and rates were as in the third, and the load average was 8 to 175. *Again* is on a build that also had two later fixes to turns.
+
+| Part | Cores | Result | Transactions that failed | Longest stall | |
+|---|---|---|---|---|---|
+| `restart` | own | passed | **0** | 0.5 s | |
+| `restart`, again | own | passed | **0** | 0.6 s | |
+| `overload`, the overload | own | passed | 55,929 | 0.4 s | 7,196 a second offered and 3,650 committed, which is **82%** of capacity. 101 aborted, the rest refused as overload. Normal after 1.7 s |
+| `overload`, adding threads | own | passed | **0** | 0.6 s | |
+| `overload`, the overload, again | own | passed | 61,564 | 0.7 s | 7,278 offered and 4,038 committed, **77%**. 142 aborted. Normal after 2.6 s |
+| `overload`, adding threads, again | own | passed | **0** | 0.4 s | |
+| `machines` | own | passed | **0** | 0.6 s | |
+| `machines`, again | own | passed | **0** | 0.4 s | |
+| `keys` | own | passed | **0** | 0.5 s | |
+| `crashes` | shared | passed | 19,002 | 44 s | 360 unknown outcomes |
+| `majority` | shared | passed | 20,699 | 35 s | 1,066 unknown outcomes |
+| `disks` | shared | passed | 0 | 0.5 s | |
+| `mistakes` | shared | passed | 0 | 0.2 s | |
+
+None had a violation. `backup`, `jwks` and `upgrade` were not run again. The drill does not judge goodput, and both its figures are under the 90% that we aim for.
+
+No transaction in a planned procedure waited over 1.1 s, so these runs met no slow spell as bad as the one that failed. It is the spells that we [made on purpose](slow-spells.md#measured) that show what the fix does.
+
+Not carried out in any drill: anything across real machines, a real loss of power (the page cache survives here), and a rolling upgrade, as no two releases have the same formats yet.
