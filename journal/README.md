@@ -37,7 +37,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [shortcut](shortcut.md) | How can a turn skip its gateway, and the process still have one view? |
 | [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |
 | **Speed on one machine** | |
-| [baseline](baseline.md) | How fast was the first whole version? |
+| [baseline](baseline.md) | How fast was the first whole version, and those that followed? |
 | [groups](groups.md) | One group, or several? |
 | [placement](placement.md) | Should neighbouring shares be in one group? |
 | [leaders-writes](leaders-writes.md) | What kept a leader's thread busy, and where did the packets go? |

@@ -1,23 +1,24 @@
 #!/usr/bin/env python3
-"""Draws moves.svg from the runs of one-machine.csv in the last sitting with PostgreSQL's: the median of each."""
+"""Draws moves.svg from the runs of one-machine.csv on quiet machines: the median of each."""
 import csv
 from statistics import median
 from pathlib import Path
 
 HERE = Path(__file__).parent
-LABEL_WIDTH, BAR_WIDTH, ROW_HEIGHT = 190, 420, 34
+LABEL_WIDTH, BAR_WIDTH, ROW_HEIGHT = 250, 420, 34
+FIRST_QUIET_SITTING = 10
+PEERS = ("PostgreSQL", "Ignite", "etcd")
 
-with open(HERE / "one-machine.csv") as file:
-    runs = [run for run in csv.DictReader(file) if run["workload"] == "moves"]
-peer = [run for run in runs if run["code"].startswith("PostgreSQL")][-1]
 rates = {}
-for run in runs:
-    if run["sitting"] == peer["sitting"]:
-        rates.setdefault(run["code"], []).append(int(run["commits_per_s"]))
-bars = [("Target", 10 * median(rates[peer["code"]]), "#ddd")]
-for code in sorted(rates, key=lambda code: -median(rates[code])):
-    name, colour = (code, "#888") if code == peer["code"] else ("Hawser " + code, "#1f6fb2")
-    bars.append((name, median(rates[code]), colour))
+with open(HERE / "one-machine.csv") as file:
+    for run in csv.DictReader(file):
+        if run["workload"] == "moves" and int(run["sitting"]) >= FIRST_QUIET_SITTING:
+            name = ", ".join(filter(None, [run["code"], run["set_up"]]))
+            rates.setdefault(name, []).append(int(run["commits_per_s"]))
+medians = {name: round(median(runs)) for name, runs in rates.items()}
+bars = [("Target", 10 * next(rate for name, rate in medians.items() if name.startswith("PostgreSQL")), "#ddd")]
+for name, rate in sorted(medians.items(), key=lambda bar: -bar[1]):
+    bars.append((name, rate, "#888") if name.startswith(PEERS) else ("Hawser " + name, rate, "#1f6fb2"))
 
 shapes = ['<rect width="100%" height="100%" fill="white"/>', '<text x="10" y="22">Moves a second on 16 cores</text>']
 for row, (name, rate, colour) in enumerate(bars, start=1):
