@@ -25,12 +25,13 @@ list, on a snapshot from before the move. But the element was gone, so the move 
 changes nothing now counts as a read.
 
 The same run had watchers told of a commit at time 68,990,973 that resolved to 60,497,563. That was real: it had been parked. The design
-allows it and the Javadoc did not, so the judge allows a time that is over a second later, and reports how often.
+allowed it and the Javadoc did not, so the judge at first allowed a time that was over a second later.
 
-## What it found at first
+## What it found
 
-No breach of safety in five runs. One of availability, in three of them: a client refuses at once after a second gateway fails it,
-though others answer.
+No breach of safety, but three ways in which losing a minority refused transactions with most of their deadline left. A client refused at once after a second gateway had failed it, though others answered (119 refusals).
+A client that fell asleep during an outage woke with that verdict (60). A gateway that was [cut off](cut-off-gateways.md) refused for 0.2 s before it sent its processes elsewhere (5).
+[verification.md](../docs/verification.md#findings) has the later findings.
 
 ## Making the clients take shortcuts
 
@@ -39,10 +40,57 @@ Letting them go round the proxies would have made every cut a lie. So under `--r
 proxies listen. The proxies count the shortcuts' hellos, and the judge counts the seconds in which the header was hot, since on a starved machine it never is: one run had 0 of each, and passed.
 
 The judge was wrong once more. It knew a parked commit by a time over a second later than its own. But a group that votes only on its return from an outage makes the commit's own time late too: one was told
-39 ms after it, having begun 11 s before. Such a commit now needs a snapshot that showed a doubt in a share that it writes. That leaves a commit whose doubt nobody looked at, which the judge still flags.
-We left it so, as excusing every commit that spans an outage would hide a wrong time just where one is likeliest.
+39 ms after it, having begun 11 s before. Asking for a snapshot that showed the doubt still flagged one commit whose doubt nobody had looked at.
+No allowance could be exact, and that ended only when the API gave both times.
 
-## The runs before the last fixes
+## Late commits, exactly
+
+A watcher must now be told a commit's own time. If the commit is late, each snapshot of that connection between its two times must have a doubt in a share that it writes, and a commit may be
+owed to a watcher only while there is such a doubt. The first trial, with two losses of a majority, kept that rule on 0 late commits: its watchers had all six shares open, and so shared in every outage.
+With a watcher of one or two shares in each process, the next had 7. They are still rare, 0 to 10 in a run, so this row rests on few cases.
+
+## Telling the uses of one id apart
+
+`resolve` and watchers speak of ids, and the replay needs to know *which* use committed when none of them heard an answer. So each run of a body leaves receipts under its own stamp. Receipts
+under one common key would conflict, and that could hide a double commit; these never conflict, and two uses may have no share in common. Half the uses also move containers, so that they lose and take turns.
+That half found the minter's hang. It broke no rule of its own, and showed only as a failed transaction where it happened to overlap a bearable fault: two hangs were excused. Nothing had demanded that transactions
+succeed *between* faults, and a row now does.
+
+## A job that could not commit
+
+The guarded update's object was never stocked, so its guard always failed, and the row on guards had been kept by the bounded counters alone. It is stocked now. Its key had to change too, as it sorted into the slots' scans.
+
+## Starved writers: slower turns, or a slower machine?
+
+Seed 301 left 174 of 400 writers without a commit, just after a change to racing turns, where seed 202 had given each 4 to 7. Bodies ran as often for each commit as before, but the header changed hands a third as often.
+So we ran only the storm, on `074e27b` and `64e6ed9` side by side on five cores each: 1,343 and 1,384 commits, and nobody starved. It was the machine, and the limit is now documented.
+
+## The runs with the stricter rules
+
+Each had five or six cores, at loads of 33 to 184 on 32.
+
+| Code | Run | Commits | Result |
+|---|---|---|---|
+| `074e27b` | seed 201, rush | 54,444 | **1 minter hung** |
+|  | seed 202, TLS, 400 writers | 20,181 | kept; 1 hang was excused |
+|  | seed 203, zones | 22,340 | kept |
+|  | seed 204, 5 replicas | 16,948 | **1 minter hung** |
+|  | seed 205, 5 replicas, zones, TLS | 17,398 | **1 minter hung** |
+|  | seed 206, rush, 5 servers | 44,135 | kept |
+| `a303c25` | seed 207, rush, TLS | 32,531 | **3 minters hung** |
+|  | seed 208, 5 servers, broken paths, 400 writers | 21,926 | **4 minters hung** |
+|  | seed 209, rush, zones | 22,472 | **1 minter hung**, and 1 more was excused |
+| `2a2ce21` | seed 201, rush | 52,650 | **19 refusals** by a client that woke while a server was frozen |
+|  | seed 208, 5 servers, broken paths, 400 writers | 21,988 | kept, though 127 of the writers' calls ran out of time |
+|  | seed 301, TLS, 400 writers | 14,816 | **174 writers starved** |
+|  | seed 302, zones | 22,134 | kept |
+|  | seed 303, 5 replicas | 10,544 | kept |
+|  | seed 304, rush, 5 servers | 14,344 | kept, but never hot |
+|  | seed 307, rush, 5 replicas, TLS | 17,919 | kept, but never hot |
+| | torture, seed 305, 5 replicas | 9,565 | no anomaly |
+| | torture, seed 306, zones and changes | 16,997 | no anomaly |
+
+## The runs of the first release
 
 The machine was busy, at loads of 30 to 130 on 32 cores. All but the two marked *plain* had `--rush`.
 
@@ -58,3 +106,5 @@ The machine was busy, at loads of 30 to 130 on 32 cores. All but the two marked 
 | | seed 21, cuts, kills, freezes and restarts | 55,462 | 192 | **1 call on the header was refused** as overloaded |
 | | seed 26 | 5,239 | 0 | kept, but never hot |
 | `be36e48` | seed 27, 5 servers, stranded groups | 134,255 | 418 | kept |
+
+On `848e418` six audits and two torture runs followed, of which one audit flagged the parked commit above. On `6d1141c` four audits and two torture runs kept everything.
