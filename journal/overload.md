@@ -129,6 +129,19 @@ These are all the runs with the rules as they now are, and by the stricter measu
 
 Not solved: when the capacity itself halves for several seconds, no attempt is quick, and processes still accept up to three times the delay until the overload ends.
 
+## On a quiet machine
+
+We had blamed the host for the misses. **That was wrong.** These are three runs of `64e6ed9`, with `--scale 0.05` on 16 cores of a machine that ran nothing else and lost nothing to its host. The overload lasted 12 s.
+
+| Capacity a second | Offered | Goodput | Its worst second | Normal after |
+|---|---|---|---|---|
+| 23,394 | 47,307 | 93% | 16,694 | 2.9 s |
+| 26,044 | 52,301 | **77%** | 9,544 | 1.9 s |
+| 28,861 | 58,083 | **66%** | 10,343 | 2.9 s |
+
+In both misses the rate fell to about 10,000 for four or five seconds, early in the overload, and then came back. We have not profiled it. The suspect is the allowance for [slow spells](slow-spells.md), which at these rates
+lets over 100,000 calls queue before any is refused; every sweep looks at each of them. The next step is to run these again without that allowance.
+
 ## Who is refused?
 
 A limit on a queue's length or wait cannot tell overload from a caller that keeps 4,000 transactions in flight, or from a stall. The difference is that only in
