@@ -140,7 +140,10 @@ We had blamed the host for the misses. **That was wrong.** These are three runs 
 | 28,861 | 58,083 | **66%** | 10,343 | 2.9 s |
 
 In both misses the rate fell to about 10,000 for four or five seconds, early in the overload, and then came back. We have not profiled it. The suspect is the allowance for [slow spells](slow-spells.md), which at these rates
-lets over 100,000 calls queue before any is refused; every sweep looks at each of them. The next step is to run these again without that allowance.
+lets over 100,000 calls queue before any is refused; every sweep looks at each of them.
+
+A quick trial did not settle it. Side by side on a busier machine, at about half those rates, the code kept 87 and 87% with the client's allowance and 82 and 94% without, and none of the four had the deep fall.
+The next step is the same comparison on a quiet machine, with a profile of those seconds.
 
 ## Who is refused?
 
