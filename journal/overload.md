@@ -131,7 +131,7 @@ Not solved: when the capacity itself halves for several seconds, no attempt is q
 
 ## On a quiet machine
 
-We had blamed the host for the misses. **That was wrong.** These are three runs of `64e6ed9`, with `--scale 0.05` on 16 cores of a machine that ran nothing else and lost nothing to its host. The overload lasted 12 s.
+We had blamed the host for the misses. **That was wrong.** These are three runs of `64e6ed9`, with `--scale 0.05` on 16 cores of a machine that ran nothing else and lost next to nothing to its host. The overload lasted 12 s.
 
 | Capacity a second | Offered | Goodput | Its worst second | Normal after |
 |---|---|---|---|---|
