@@ -10,6 +10,7 @@ import type { Calls } from './calls.js';
 import { type Answer, Delivery } from './delivery.js';
 import type { Place } from './door.js';
 import { Draft, type Transaction } from './draft.js';
+import type { QueuePlace } from './kept-places.js';
 import type { Ticket } from './lines.js';
 import { Turn } from './turn.js';
 import { Waiter } from './waiter.js';
@@ -32,6 +33,7 @@ export class Call<T> {
   #delivery: Delivery | undefined;
   #ticket: Ticket | undefined;
   #place: Place | undefined;
+  #queuePlace: QueuePlace | undefined;
   #runs = 0;
   #attempts = 0;
   #longestRunMs = 0;
@@ -66,7 +68,9 @@ export class Call<T> {
       }
       for (;;) {
         const outcome = await this.#runOnce();
-        if (outcome) return outcome;
+        if (!outcome) continue;
+        if (this.#queuePlace) this.calls.places.onEnded(this.#queuePlace, outcome, this.#turn.wasEverGranted);
+        return outcome;
       }
     } finally {
       this.#standAside();
@@ -199,6 +203,10 @@ export class Call<T> {
         return this.#wait('aside', () => ticket.isFirst || isRefused());
       }
     }
+    if (!this.#queuePlace && denial.share !== 0) {
+      this.#queuePlace = this.calls.places.take(lost, denial, this.#turn.rank);
+      this.#turn.rank = this.#queuePlace.rank;
+    }
     this.#turn.ask(lost, denial, this.#longestRunMs);
     return this.#wait(
       'awaitingTurns',
@@ -242,7 +250,7 @@ export class Call<T> {
   #standAside(): void {
     this.#turn.end();
     this.#ticket?.leave();
-    this.#ticket = undefined;
+    this.#ticket = this.#queuePlace = undefined;
   }
 
   /** Says why the parts cannot be sent as things stand, if they cannot. */

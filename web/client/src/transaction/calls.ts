@@ -9,6 +9,7 @@ import type { Answer } from './delivery.js';
 import type { Transaction } from './draft.js';
 import { Door } from './door.js';
 import type { Ids } from './ids.js';
+import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
 
 const MAX_CALLS = 100_000;
@@ -28,6 +29,7 @@ export interface TransactionOptions {
 export class Calls {
   readonly door = new Door(() => this.#byId.size);
   readonly lines = new Lines(this.door);
+  readonly places = new KeptPlaces();
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();

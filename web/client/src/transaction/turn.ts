@@ -14,6 +14,7 @@ export class Turn {
   /** Its place in every leader's queue. It is 0 until a gateway has given one. */
   rank = 0n;
   state: 'none' | 'asked' | 'held' = 'none';
+  wasEverGranted = false;
 
   /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
   #lostOn: Claim[] = [];
@@ -45,6 +46,7 @@ export class Turn {
   onGranted({ turn, rank }: Incoming<'turnGranted'>): void {
     if (this.state !== 'asked' || turn !== this.#number) return;
     this.state = 'held';
+    this.wasEverGranted = true;
     this.rank = rank;
   }
 

@@ -83,8 +83,8 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(7).varint(view).varint(probe));
   }
 
-  commit(id: TransactionId, time: number): Promise<void> {
-    return this.#say(writeId(new Writer().byte(8), id).varint(1).varint(time));
+  commit(id: TransactionId, time: number, attempt = 1): Promise<void> {
+    return this.#say(writeId(new Writer().byte(8), id).varint(attempt).varint(time));
   }
 
   /** Commits them all, and ends the frame that holds them, in one packet. */
@@ -92,6 +92,15 @@ export class ScriptedGateway {
     const out = new Writer();
     for (const id of ids) writeId(out.byte(8), id).varint(1).varint(time);
     return this.#say(out.byte(7).varint(time).varint(0));
+  }
+
+  /** Says that the first attempt has lost on a slot of the yard. */
+  deny(id: TransactionId, slot: string, rank: number): Promise<void> {
+    return this.#say(writeId(new Writer().byte(9), id).varint(1).varint(rank).byte(0).varint(1).key(slotKey(slot)));
+  }
+
+  grant(id: TransactionId, rank: number): Promise<void> {
+    return this.#say(writeId(new Writer().byte(11), id).varint(1).varint(rank));
   }
 
   refuse(id: TransactionId): Promise<void> {

@@ -40,6 +40,49 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
+    void thePlaceOfACallThatRanOutOfTimeGoesToOneLaterWriterOfThatKey() {
+        rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        asked();
+        loop.passMillis(60_000);
+
+        client.runAsync(tx -> write(tx, "berth", "slot", read(tx, "yard", "slot")));
+        deny(submitted(), Denial.Reason.CONFLICT, 8);
+        ToGateway.AskTurn ofReader = asked();
+        assertThat(ofReader.rank()).isEqualTo(8);
+        gateway.send(grantOf(ofReader));
+        commit(submitted(), 101);
+
+        ToGateway.AskTurn ofHeir = loseAndAsk(9);
+        assertThat(ofHeir.rank()).isEqualTo(7);
+        gateway.send(grantOf(ofHeir));
+        commit(submitted(), 102);
+
+        assertThat(loseAndAsk(10).rank()).isEqualTo(10);
+    }
+
+    @Test
+    void aPlaceOutlivesOneWastedTurnButNotTwo() {
+        List<Long> ranks = new ArrayList<>();
+        for (int rank = 7; rank < 10; rank++) {
+            ToGateway.AskTurn ask = loseAndAsk(rank);
+            ranks.add(ask.rank());
+            gateway.send(grantOf(ask));
+            deny(submitted(), Denial.Reason.CONFLICT, ask.rank());
+            asked();
+            loop.passMillis(10_000);
+        }
+
+        assertThat(ranks).containsExactly(7L, 7L, 9L);
+    }
+
+    private ToGateway.AskTurn loseAndAsk(long rank) {
+        rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, rank);
+        return asked();
+    }
+
+    @Test
     void aLoserQueuesWithItsRankAndRerunsOnTheViewThatItsTurnBrings() {
         var call = rewriteSlot("!");
         deny(submitted(), Denial.Reason.CONFLICT, 7);

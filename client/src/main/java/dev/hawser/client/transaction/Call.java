@@ -148,6 +148,9 @@ final class Call {
     @Nullable
     Turn turn;
 
+    /** Its place in the leaders' queues, once it has asked for a turn on some key. */
+    KeptPlaces.@Nullable Place place;
+
     Requests.@Nullable Request adoption;
 
     Call(TxId id, TransactionOptions options, long startMicros, long deadlineMicros, Caller caller) {

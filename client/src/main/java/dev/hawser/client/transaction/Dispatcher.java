@@ -93,6 +93,7 @@ final class Dispatcher {
         Turn turn = call.turn != null ? call.turn : new Turn();
         call.turn = turn;
         turn.onLoss(call.submission(), spot, views.latest().time());
+        stages.places.seat(call, turn);
         stages.turnRequests.ask(call, turn, spot);
         lines.holdOnly(call, spot);
     }
@@ -181,6 +182,7 @@ final class Dispatcher {
         call.obstacle = obstacle;
         call.contested = spot;
         call.rank = 0;
+        call.place = null;
         call.patience.restore();
         stages.release(call);
     }

@@ -22,6 +22,7 @@ final class Stages {
     final Lines lines = new Lines(this::onAtFrontOfLine);
     final Lobbies lobbies = new Lobbies(this::onAtFrontOfLine);
     final Crowds crowds;
+    final KeptPlaces places = new KeptPlaces();
     final ViewWaits viewWaits = new ViewWaits();
 
     private final Loop loop;
@@ -115,6 +116,7 @@ final class Stages {
     void end(Call call, Ending ending) {
         enter(call, Stage.DONE);
         byId.remove(call.id);
+        places.onEnded(call, ending);
         release(call);
         sender.release(call);
         call.report(ending);

@@ -8,6 +8,7 @@ import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,10 +24,14 @@ final class Turn {
     private static final int MAX_LOSSES = 64;
     private static final int MAX_CLAIMS = 512;
 
+    /** What a call is mainly after on a key: to change it rather than read it, and it alone rather than a range. */
+    private static final Comparator<Claim> BY_WEIGHT =
+            Comparator.comparing(Claim::mode).thenComparing(claim -> claim.span() instanceof Key);
+
     /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
     private final Map<Claim, ShareHandle> lostOn = new LinkedHashMap<>();
 
-    /** Stands in for the rank if the session is lost before a gateway has told it, so that the call keeps its place. */
+    /** Stands in for the rank if the session or the call ends before a gateway has told it, so that the place is kept. */
     private long askedInView;
 
     private long givesUpAtMicros;
@@ -39,6 +44,8 @@ final class Turn {
     private boolean asked;
     private boolean held;
     private boolean usedByLastAttempt;
+    private boolean everGranted;
+    private KeptPlaces.@Nullable Wish wish;
 
     /** Works out the claims for the next request. */
     void onLoss(Submission lost, @Nullable Spot spot, long viewTime) {
@@ -53,6 +60,8 @@ final class Turn {
                             claim.share() == spot.share.id() && claim.span().contains(spot.key))
                     .toList();
             onSpot.forEach(claim -> lostOn.put(claim, spot.share));
+            Claim main = onSpot.stream().max(BY_WEIGHT).orElse(new Claim(spot.share.id(), spot.key, Claim.Mode.READ));
+            wish = new KeptPlaces.Wish(main.share(), endOf(main.span()), main.mode());
             if (onSpot.stream().noneMatch(claim -> claim.mode() == Claim.Mode.WRITE)) {
                 // Adds share a mark with an add, and could keep the key marked for ever. A read holds them off.
                 lostOn.put(new Claim(spot.share.id(), spot.key, Claim.Mode.READ), spot.share);
@@ -81,6 +90,15 @@ final class Turn {
                 call.id, ++request, call.rank, leaseMicros, patienceMicros, call.options.label(), claims);
     }
 
+    /** Returns what it last lost on, or null if no key has been to blame. */
+    KeptPlaces.@Nullable Wish wish() {
+        return wish;
+    }
+
+    boolean wasEverGranted() {
+        return everGranted;
+    }
+
     long standInRank() {
         return askedInView;
     }
@@ -101,6 +119,7 @@ final class Turn {
     /** Tells whether the grant answers the latest request, and if so begins the turn. */
     boolean onGranted(int grantedRequest) {
         held = grantedRequest == request;
+        everGranted |= held;
         return held;
     }
 

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 class TurnTakingTest {
     private static final long LEASE_MICROS = Micros.ofSeconds(1);
 
+    private static final long TRUSTED_MICROS = Micros.ofSeconds(300);
+
     private final Scene scene = new Scene();
     private final ShareEntry yard = scene.yard;
     private final ShareEntry berth = scene.berth;
@@ -183,6 +185,35 @@ class TurnTakingTest {
 
         assertThat(process.takeOne(TurnGranted.class).id()).isEqualTo(id);
         assertThat(adopter.take(TurnGranted.class)).isEmpty();
+    }
+
+    @Test
+    void aRankOfOverFiveMinutesIsBelievedOnlyOfASessionThatHasWaitedWithItAndOnlyUntilItsTurn() {
+        TxId first = scene.newId(0);
+        long earned = claimRank(process, first, 1);
+        assertThat(earned).isEqualTo(scene.clock.now() - TRUSTED_MICROS);
+        scene.runMillis(100);
+        process.say(new ToGateway.EndTurn(first));
+
+        assertThat(claimRank(scene.process(yard), scene.newId(0), earned)).isGreaterThan(earned);
+        TxId heir = scene.newId(0);
+        assertThat(claimRank(process, heir, 1)).isEqualTo(earned);
+        assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
+
+        ready(scene.first, heir, 0);
+        process.say(new ToGateway.EndTurn(heir));
+        assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
+    }
+
+    /** Asks for a turn at a rank, and returns the rank that the leader hears. */
+    private long claimRank(ScriptedProcess asker, TxId id, long rank) {
+        var claims = List.of(new Claim(yard.id(), Key.of("k"), Claim.Mode.READ));
+        asker.say(new ToGateway.AskTurn(id, 1, rank, LEASE_MICROS, Micros.ofSeconds(10), "test", claims));
+        return scene.first.take(QueueForTurn.class).stream()
+                .filter(request -> request.id().equals(id))
+                .findAny()
+                .orElseThrow()
+                .rank();
     }
 
     private TxId ask(ScriptedProcess asker, int owner, ShareEntry... shares) {

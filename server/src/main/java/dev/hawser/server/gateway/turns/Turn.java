@@ -46,6 +46,7 @@ final class Turn {
     private long askedAtMicros;
     private long readyAtMicros;
     private boolean granted;
+    private boolean served;
     private Timer frameWait = Timer.NONE;
     private Timer lease = Timer.NONE;
 
@@ -116,6 +117,7 @@ final class Turn {
     }
 
     private void grant() {
+        served = true;
         announce();
         lease = routes.loop().schedule(terms.leaseMicros, this::leave);
     }
@@ -188,6 +190,9 @@ final class Turn {
         if (terms.asReader) {
             long nowMicros = routes.loop().nowMicros();
             taker.readerTurnEnded(notReady.isEmpty() ? nowMicros - readyAtMicros : 0, nowMicros);
+        }
+        if (!served) {
+            taker.ranks.onUnserved(terms.rank, routes.clock().now());
         }
         onEnd.accept(this);
         var leave = new ToGroup.LeaveTurn(id, request);

@@ -1,0 +1,55 @@
+import { contains, rangeOf } from '../kernel/keys.js';
+import type { Outcome } from '../outcomes.js';
+import type { Attempt } from '../wire/attempt.js';
+import type { Denial } from '../wire/to-process.js';
+import { claimsOf } from './claims.js';
+
+/** Beyond so many, the place that has been left for longest is lost. */
+const MAX_PLACES = 1024;
+
+/** A place in the leaders' queues. */
+export interface QueuePlace {
+  /** Names what the call queues for. */
+  readonly wish: string;
+  readonly rank: bigint;
+  /** Whether an earlier call has had a turn in this place, and made no commit of it. */
+  readonly hasWastedTurn: boolean;
+}
+
+/**
+ * Keeps the places of calls that ended while they queued for a turn, each for the next call that wants the same. When one
+ * round of a queue outlasts the deadline, a process that began at the back each time would never reach the front.
+ */
+export class KeptPlaces {
+  readonly #byWish = new Map<string, QueuePlace>();
+
+  /** Returns the place that was kept for such a loser, or else a new one at its own rank. */
+  take(lost: Attempt, denial: Denial, rank: bigint): QueuePlace {
+    const wish = wishOf(lost, denial);
+    const kept = this.#byWish.get(wish);
+    this.#byWish.delete(wish);
+    return kept && kept.rank < rank ? kept : { wish, rank, hasWastedTurn: false };
+  }
+
+  /** Keeps the place of a call that has ended, unless it has been served. */
+  onEnded(place: QueuePlace, outcome: Outcome<unknown>, hadTurn: boolean): void {
+    const isServed = outcome.status === 'committed' || (outcome.status === 'aborted' && outcome.reason !== 'conflict');
+    // A turn can come too late to be used, so one is forgiven. A body that is too slow for its deadline would else
+    // stay at the front, and waste every turn there is.
+    if (isServed || (hadTurn && place.hasWastedTurn)) return;
+    const other = this.#byWish.get(place.wish);
+    if (other && other.rank <= place.rank) return;
+    this.#byWish.set(place.wish, { ...place, hasWastedTurn: hadTurn || place.hasWastedTurn });
+    if (this.#byWish.size > MAX_PLACES) this.#byWish.delete(this.#byWish.keys().next().value!);
+  }
+}
+
+/**
+ * The mode keeps readers from using up the places of writers. A range is named by its end, since that of an append starts
+ * at each call's own snapshot.
+ */
+function wishOf(lost: Attempt, { share, key }: Denial): string {
+  const onKey = claimsOf(lost).filter((claim) => claim.share === share && contains(claim.span, key));
+  const main = onKey.find(({ mode }) => mode !== 'read') ?? onKey[0];
+  return `${share}:${main?.mode ?? 'read'}:${rangeOf(main?.span ?? key).to}`;
+}

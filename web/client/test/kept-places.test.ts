@@ -1,0 +1,62 @@
+import { expect, test, vi } from 'vitest';
+import type { TransactionId } from '../src/index.js';
+import { Reader } from '../src/kernel/reader.js';
+import { readId } from '../src/wire/id.js';
+import { ScriptedGateway } from './support/scripted-gateway.js';
+
+const DEADLINE_MS = 500;
+const ASK_TURN = 6;
+
+async function contendedYard() {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  return {
+    gateway,
+    /** Starts a call that loses on the slot and is given a rank, and says at which rank it then queues. */
+    async lose(slot: string, rank: number) {
+      let id: TransactionId = '';
+      const outcome = hawser.tryTransact(
+        (tx) => {
+          id = tx.id;
+          yard.put(tx, slot, `${yard.get(tx, slot)}!`);
+        },
+        { deadlineMs: DEADLINE_MS },
+      );
+      await gateway.pulse();
+      gateway.packets.length = 0;
+      await gateway.deny(id, slot, rank);
+      const ask = new Reader(gateway.packets.find((packet) => packet[0] === ASK_TURN)!.subarray(1));
+      expect([readId(ask), ask.varint()]).toEqual([id, 1]);
+      return { id, outcome, rank: ask.varint() };
+    },
+  };
+}
+
+test('the place of a call that ran out of time goes to one later call on that key', async () => {
+  const { gateway, lose } = await contendedYard();
+  const first = await lose('hot', 7);
+  await vi.advanceTimersByTimeAsync(DEADLINE_MS);
+  expect(await first.outcome).toMatchObject({ status: 'aborted', reason: 'conflict' });
+
+  expect((await lose('other', 8)).rank).toBe(8);
+  const heir = await lose('hot', 9);
+  expect(heir.rank).toBe(7);
+  await gateway.grant(heir.id, heir.rank);
+  await gateway.commit(heir.id, 101, 2);
+  await gateway.endFrame(101);
+  expect((await heir.outcome).status).toBe('committed');
+
+  expect((await lose('hot', 10)).rank).toBe(10);
+});
+
+test('a place outlives one wasted turn, but not two', async () => {
+  const { gateway, lose } = await contendedYard();
+  const ranks = [];
+  for (const given of [7, 8, 9]) {
+    const { id, rank } = await lose('hot', given);
+    ranks.push(rank);
+    await gateway.grant(id, rank);
+    await vi.advanceTimersByTimeAsync(DEADLINE_MS);
+  }
+
+  expect(ranks).toEqual([7, 7, 9]);
+});
