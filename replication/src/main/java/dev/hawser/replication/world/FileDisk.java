@@ -18,8 +18,11 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk, Closeable {
     private static final String LOCK_NAME = "lock";
 
-    /** The JDK keeps, for each thread, a native buffer as large as the largest transfer that it has made. */
-    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+    /**
+     * Linux caches a file in pieces as large as the writes that made it, and each later write and sync goes through a
+     * whole piece. Also, the JDK keeps for each thread a native buffer as large as its largest transfer.
+     */
+    private static final int MAX_TRANSFER_BYTES = 64 << 10;
 
     /** The folders that this process holds. Merely trying a lock again would release it when the try is closed. */
     private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far the logs of one group's shares are complete: nothing more will enter a share's log at or below its closed
- * time. That is the group's {@code last}, except for the few shares that an undecided attempt writes. So a slow vote
+ * time. That is the group's {@code last} or a later time that its leader has pledged, except for the few shares that an undecided attempt writes. So a slow vote
  * holds back only the views that could show its commit. It never changes, and any thread may read it.
  */
 public final class ClosedTimes {
@@ -41,7 +41,7 @@ public final class ClosedTimes {
         return closed;
     }
 
-    /** Returns the highest time that the group has given out or learned. */
+    /** Returns the closed time of the shares that are not held. */
     public long last() {
         return last;
     }

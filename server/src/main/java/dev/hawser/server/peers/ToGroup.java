@@ -142,11 +142,11 @@ public sealed interface ToGroup extends Message {
         }
     }
 
-    /** Says that a view waits for the group to close this time. It is never a time that came from a client. */
-    record Want(long time) implements ToGroup {
+    /** Says that a view at the gateway waits for the group to close this time, which never comes from a client. */
+    record Want(int gateway, long time) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(8).writeVarint(time);
+            out.writeByte(8).writeVarint(gateway).writeVarint(time);
         }
     }
 
@@ -217,7 +217,7 @@ public sealed interface ToGroup extends Message {
                         in.readList(Claim::read));
             case 6 -> new LeaveTurn(TxId.read(in), in.readInt());
             case 7 -> new Follow(in.readVarint(), in.readBoolean());
-            case 8 -> new Want(in.readVarint());
+            case 8 -> new Want(in.readInt(), in.readVarint());
             case 9 -> new AskLatest(in.readVarint());
             case 10 -> new AskCopy(in.readLong(), in.readInt(), in.readVarint(), in.readInt());
             case 11 -> new Aged(in.readVarint(), in.readVarint());

@@ -6,7 +6,7 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 
-/** What leaders send to the part of a gateway that follows groups. All replicas would send the same feed. */
+/** What leaders send to the part of a gateway that follows groups. All replicas would send the same entries. */
 public sealed interface ToHub extends Message {
     /**
      * Continues a group's feed, for a hub that has exactly the previous index.
@@ -72,6 +72,14 @@ public sealed interface ToHub extends Message {
         }
     }
 
+    /** Answers {@code Want} with later closed times, for a hub that has the feed up to exactly this index. */
+    record Pledge(int group, long index, ClosedTimes closed) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            closed.write(out.writeByte(6).writeVarint(group).writeVarint(index));
+        }
+    }
+
     static ToHub read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -82,6 +90,7 @@ public sealed interface ToHub extends Message {
                 new CopyChunk(
                         in.readInt(), in.readLong(), in.readInt(), in.readBoolean(), in.readVarint(), in.readSlice());
             case 5 -> new Reached(in.readInt(), in.readVarint());
+            case 6 -> new Pledge(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

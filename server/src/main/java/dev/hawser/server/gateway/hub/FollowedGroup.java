@@ -12,6 +12,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.peers.ToHub.Feed;
 import dev.hawser.server.peers.ToHub.FeedStart;
+import dev.hawser.server.peers.ToHub.Pledge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -122,6 +123,14 @@ final class FollowedGroup {
             }
         }
         close(feed.closed());
+    }
+
+    void take(Pledge pledge) {
+        if (cursor.isStarted()
+                && cursor.index() == pledge.index()
+                && pledge.closed().last() > closed.last()) {
+            close(pledge.closed());
+        }
     }
 
     void take(CopyChunk chunk) {

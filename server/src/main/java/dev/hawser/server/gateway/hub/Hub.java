@@ -17,6 +17,7 @@ import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.peers.ToHub.Feed;
 import dev.hawser.server.peers.ToHub.FeedStart;
 import dev.hawser.server.peers.ToHub.Latest;
+import dev.hawser.server.peers.ToHub.Pledge;
 import dev.hawser.server.peers.ToHub.Reached;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +151,9 @@ public final class Hub {
             clock.witness(feed.closed().last());
             progress(feed.group()).fed(feed.entries().length() > 0, loop.nowMicros());
             group(feed.group()).take(feed);
+        } else if (message instanceof Pledge pledge) {
+            progress(pledge.group()).fed(false, loop.nowMicros());
+            group(pledge.group()).take(pledge);
         } else if (message instanceof FeedStart start) {
             group(start.group()).take(start);
         } else if (message instanceof CopyChunk chunk) {

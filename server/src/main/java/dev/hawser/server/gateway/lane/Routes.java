@@ -57,12 +57,12 @@ public final class Routes {
         leaders.send(courier, group, message);
     }
 
-    /** Has the quiet ones among the groups log the time, which must be a server's and never a process's. */
+    /** Has the quiet ones among the groups close the time, which must be a server's and never a process's. */
     public void want(GroupProgress[] groups, long time) {
         long nowMicros = loop.nowMicros();
         for (GroupProgress group : groups) {
             if (group.closed().last() < time && !group.isBusy(nowMicros)) {
-                // Asking for the present costs the leader the same one batch, and serves the next few commits as well.
+                // Asking for the present costs the leader no more, and serves the next few commits as well.
                 ask(group, time, Math.max(time, clock.now()));
             }
         }
@@ -77,7 +77,7 @@ public final class Routes {
 
     private void ask(GroupProgress group, long needed, long asked) {
         if (group.claimWant(needed, asked)) {
-            send(group.group(), new ToGroup.Want(asked));
+            send(group.group(), new ToGroup.Want(courier.self(), asked));
         }
     }
 

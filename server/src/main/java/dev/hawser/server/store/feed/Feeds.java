@@ -3,6 +3,7 @@ package dev.hawser.server.store.feed;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
@@ -10,6 +11,7 @@ import dev.hawser.server.store.state.FeedStep;
 import dev.hawser.server.store.state.GroupState;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the feed to the hubs that follow this group. A hub costs two numbers here, however far behind it is. */
@@ -22,12 +24,15 @@ public final class Feeds {
     private final GroupContext context;
     private final GroupState state;
     private final FeedTail tail;
+    private final Supplier<ClosedTimes> pledge;
     private final Map<Integer, Follower> followers = new LinkedHashMap<>();
 
     /** As a rule all hubs are due the same step, so it is encoded once. */
     private @Nullable EncodedStep lastSent;
 
-    public Feeds(GroupContext context, GroupState state, FeedTail tail) {
+    /** The pledge gives the closed times for the newest step, which may be later than those that it logged. */
+    public Feeds(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge) {
+        this.pledge = pledge;
         this.context = context;
         this.state = state;
         this.tail = tail;
@@ -71,8 +76,9 @@ public final class Feeds {
 
     private Message messageOf(FeedStep step) {
         if (lastSent == null || lastSent.index() != step.index()) {
+            ClosedTimes closed = step.index() == state.index() ? pledge.get() : step.closed();
             var feed = new ToHub.Feed(
-                    context.group(), step.previousIndex(), step.index(), step.closed(), Slice.of(step.entries()));
+                    context.group(), step.previousIndex(), step.index(), closed, Slice.of(step.entries()));
             lastSent = new EncodedStep(step.index(), context.courier().circular(feed));
         }
         return lastSent.message();

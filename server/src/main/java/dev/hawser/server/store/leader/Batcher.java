@@ -53,8 +53,10 @@ final class Batcher {
     private final Deque<Item> queued = new ArrayDeque<>();
     private final Deque<Flight> inFlight = new ArrayDeque<>();
     private final ByteWriter out = new ByteWriter();
+    private long leastStamp;
     private long proposedClock;
     private long wantedClock;
+    private long lastRoundMicros;
     private boolean catchUpScheduled;
     private boolean hurried;
     private boolean overtaking;
@@ -73,8 +75,22 @@ final class Batcher {
         this.replica = replica;
     }
 
+    /** Proposes the first batch, with at least this stamp. It waits for the clock, which it would else pull forward. */
+    void start(long firstStamp) {
+        proposalPosted = true;
+        context.loop().schedule(Math.max(0, firstStamp - context.clock().now()), () -> {
+            leastStamp = Math.max(leastStamp, firstStamp);
+            propose();
+        });
+    }
+
     boolean isFull() {
         return queued.size() >= MAX_QUEUED;
+    }
+
+    /** Returns how long the latest batch took from being proposed to being applied. */
+    long lastRoundMicros() {
+        return lastRoundMicros;
     }
 
     /** Tells whether another batch is already due. */
@@ -160,15 +176,23 @@ final class Batcher {
         return attempts;
     }
 
+    /** Returns a time that no batch which is yet to be applied is stamped below. */
+    long nextStamp() {
+        return inFlight.isEmpty() ? stamp() : inFlight.element().batch().clock();
+    }
+
     /** Returns the batch that is about to be applied, which spares the leader decoding its own bytes. */
     Batch inFlight() {
         return Objects.requireNonNull(inFlight.peek(), "a leader is given a batch that it did not propose")
                 .batch();
     }
 
-    void onApplied(List<@Nullable Vote> votes) {
+    /** Lands the oldest flight. The task runs before its commands hear of their votes. */
+    void onApplied(List<@Nullable Vote> votes, Runnable first) {
         Flight flight = inFlight.remove();
-        stamps.onRound(context.nowMicros() - flight.proposedAtMicros());
+        first.run();
+        lastRoundMicros = context.nowMicros() - flight.proposedAtMicros();
+        stamps.onRound(lastRoundMicros);
         Iterator<@Nullable Vote> nextVote = votes.iterator();
         for (Item item : flight.items()) {
             item.callback().onApplied(item.command() == null ? null : nextVote.next());
@@ -210,8 +234,10 @@ final class Batcher {
         context.clock().witness(time - Stamps.MAX_HEADROOM_MICROS);
     }
 
+    /** Never falls, as {@link Pledges} rest on it. */
     private long stamp() {
-        return Math.max(proposedClock, stamps.stamp());
+        leastStamp = Math.max(leastStamp, stamps.stamp());
+        return leastStamp;
     }
 
     private void hurry() {

@@ -52,6 +52,7 @@ public final class Leader {
     private final HotObjects hotObjects = new HotObjects();
     private final HotKeys hotKeys;
     private final Admission admission;
+    private final Pledges pledges;
     private final Feeds feeds;
     private final Copies copies;
     private final LatestTimes latestTimes;
@@ -73,7 +74,8 @@ public final class Leader {
         turns = new Turns(state, new TurnsHost());
         hotKeys = new HotKeys(context.settings().hotGapMicros());
         admission = new Admission(context, state, batcher, turns, exchange, hotObjects);
-        feeds = new Feeds(context, state, tail);
+        pledges = new Pledges(context, state, batcher);
+        feeds = new Feeds(context, state, tail, pledges::closed);
         copies = new Copies(context, state);
         latestTimes = new LatestTimes(context, state);
         forgetting = new Forgetting(context, state, replica);
@@ -90,7 +92,7 @@ public final class Leader {
             }
         }));
         forgotAtMicros = context.nowMicros();
-        batcher.reach(context.clock().now());
+        batcher.start(pledges.limit());
         announce();
     }
 
@@ -115,11 +117,9 @@ public final class Leader {
             admission.onBallot(ballot.attempt());
         } else if (message instanceof ToGroup.Rouse rouse) {
             // Posted, so that the batch with the attempt has been stamped by then.
-            context.loop().execute(() -> rouse(rouse.groups()));
+            context.loop().execute(() -> rouse(server, rouse.groups()));
         } else if (message instanceof ToGroup.Want want) {
-            if (want.time() > state.last()) {
-                batcher.reach(want.time());
-            }
+            pledges.onWant(want);
         } else if (message instanceof ToGroup.QueueForTurn request) {
             if (turns.queue(lane(server, request.lane()), request)) {
                 hotObjects.queued(request);
@@ -151,9 +151,10 @@ public final class Leader {
     }
 
     public void onApplied(Applier.Result result) {
-        feeds.onApplied();
-        copies.onFed(result.step().entries().length);
-        batcher.onApplied(result.votes());
+        batcher.onApplied(result.votes(), () -> {
+            feeds.onApplied();
+            copies.onFed(result.step().entries().length);
+        });
         latestTimes.onApplied();
         recheck();
         // Forgetting a little with every few batches avoids one long stall.
@@ -166,8 +167,8 @@ public final class Leader {
         return hotObjects.hottest(limit);
     }
 
-    private void rouse(List<Integer> groups) {
-        var want = new ToGroup.Want(context.clock().now());
+    private void rouse(int gateway, List<Integer> groups) {
+        var want = new ToGroup.Want(gateway, context.clock().now());
         groups.forEach(group -> context.sendToGroup(group, want));
     }
 

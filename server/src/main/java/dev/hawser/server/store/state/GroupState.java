@@ -59,6 +59,11 @@ public final class GroupState {
         return closed;
     }
 
+    /** Returns what {@link #closed} would be after an empty batch with this stamp. */
+    public ClosedTimes closedThrough(long stamp) {
+        return stamp <= last ? closed() : ClosedTimes.of(stamp, undecided.holdsBelow(stamp));
+    }
+
     /** Returns the time up to which every proposal of this group, past or future, has been decided. */
     public long settled() {
         return undecided.belowAll(last);

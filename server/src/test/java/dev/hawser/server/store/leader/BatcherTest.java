@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.ManualLoop;
-import dev.hawser.replication.Replica;
-import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
 import dev.hawser.server.store.state.Command;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a group counts as mostly serving turns, and so has its replicas spend cores on polling. */
@@ -69,41 +66,12 @@ class BatcherTest {
 
     private void replicate() {
         loop.settle();
-        batcher.onApplied(Collections.singletonList(null));
+        batcher.onApplied(Collections.singletonList(null), () -> {});
     }
 
     private static void repeat(int times, Runnable step) {
         for (int i = 0; i < times; i++) {
             step.run();
         }
-    }
-
-    private static final class NotingReplica implements Replica {
-        int urgentBatches;
-
-        @Override
-        public void propose(byte[] command) {}
-
-        @Override
-        public void proposeUrgently(byte[] command) {
-            urgentBatches++;
-        }
-
-        @Override
-        public void handOver(int server) {}
-
-        @Override
-        public void moveTowards(List<Integer> voters) {}
-
-        @Override
-        public void forceRejoin() {}
-
-        @Override
-        public ReplicaStatus status() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void discard() {}
     }
 }

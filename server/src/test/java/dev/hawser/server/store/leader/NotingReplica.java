@@ -1,0 +1,39 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaStatus;
+import java.util.List;
+
+/** Counts what is proposed, and replicates nothing. */
+final class NotingReplica implements Replica {
+    int batches;
+    int urgentBatches;
+
+    @Override
+    public void propose(byte[] command) {
+        batches++;
+    }
+
+    @Override
+    public void proposeUrgently(byte[] command) {
+        batches++;
+        urgentBatches++;
+    }
+
+    @Override
+    public void handOver(int server) {}
+
+    @Override
+    public void moveTowards(List<Integer> voters) {}
+
+    @Override
+    public void forceRejoin() {}
+
+    @Override
+    public ReplicaStatus status() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void discard() {}
+}
