@@ -32,10 +32,14 @@ final class VoteDelays {
         usual.deviationMicros += (Math.abs(errorMicros) - usual.deviationMicros) / SMOOTHING;
     }
 
-    /** Returns how long a group's vote may take before it is chased. */
-    long patienceMicros(int group) {
+    /**
+     * Returns how long a group's vote may take before it is chased. The usual delay takes dozens of votes to learn, so
+     * it is also allowed two rounds like this group's own, which show at once when everything has turned slow.
+     */
+    long patienceMicros(int group, long ownRoundMicros) {
         Usual usual = byGroup.get(group);
-        long likelyMicros = usual == null ? 0 : 2 * usual.meanMicros + 4 * usual.deviationMicros;
+        long usualMicros = usual == null ? 0 : 2 * usual.meanMicros + 4 * usual.deviationMicros;
+        long likelyMicros = Math.max(usualMicros, 2 * ownRoundMicros);
         return Math.max(LEAST_PATIENCE_MICROS, Math.min(likelyMicros, MOST_PATIENCE_MICROS));
     }
 }

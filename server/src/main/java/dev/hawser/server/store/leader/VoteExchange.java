@@ -163,7 +163,7 @@ final class VoteExchange {
         long least = PARKED_ASK_PERIOD_MICROS;
         for (int group : prepared.groups()) {
             if (group != context.group() && !tally.yeses().contains(group)) {
-                least = Math.min(least, delays.patienceMicros(group));
+                least = Math.min(least, delays.patienceMicros(group, batcher.lastRoundMicros()));
             }
         }
         return least;
