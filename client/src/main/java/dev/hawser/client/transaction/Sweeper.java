@@ -12,6 +12,9 @@ final class Sweeper {
     private static final long SWEEP_MICROS = Micros.ofMillis(50);
     private static final long LEAST_SWEEP_GAP_MICROS = Micros.ofMillis(5);
 
+    /** In an overload some deadline is always near. With this gap for each call, sweeps take a hundredth of the loop. */
+    private static final long GAP_MICROS_PER_CALL = 4;
+
     /** How long a rerun may keep the process's other calls waiting in line. */
     private static final long SLOW_RUN_MICROS = Micros.ofMillis(250);
 
@@ -51,8 +54,12 @@ final class Sweeper {
         stages.viewWaits.forgetEnded();
         dispatcher.sendUnsent();
         if (stages.count() > 0) {
-            alarm.ringBy(Math.max(next, now + LEAST_SWEEP_GAP_MICROS));
+            alarm.ringBy(Math.max(next, now + leastGapMicros()));
         }
+    }
+
+    private long leastGapMicros() {
+        return Math.min(SWEEP_MICROS, Math.max(LEAST_SWEEP_GAP_MICROS, stages.count() * GAP_MICROS_PER_CALL));
     }
 
     private void tend(Call call, long now) {

@@ -4,31 +4,48 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some verdicts of one origin, encoded. Each is the difference from the previous birth, the attempt and kind in one
  * number, and then the commit's distance from its birth, or the denial's reason.
  *
- * @param newestCommit the highest commit time in the block, or 0
- * @param highestBirthSoFar the highest birth in this block or an earlier one, which lets a search stop early
+ * <p>Its verdicts never change, so any thread may write it out. Only the group's own may search it.
  */
-record Block(Slice data, long lowestBirth, long highestBirth, long newestCommit, long highestBirthSoFar) {
+final class Block {
     private static final Verdict.Kind[] KINDS = Verdict.Kind.values();
+
+    private final Slice data;
+    private final long lowestBirth;
+    final long highestBirth;
+
+    /** The highest commit time in the block, or 0. */
+    final long newestCommit;
+
+    /** The highest birth in this block or an earlier one, which lets a search stop early. */
+    final long highestBirthSoFar;
+
+    /** Made by the first search. The blocks of an origin whose ids come in order are never searched, and need none. */
+    private @Nullable BirthFilter filter;
+
+    private Block(Slice data, long lowestBirth, long highestBirth, long newestCommit, long highestBirthSoFar) {
+        this.data = data;
+        this.lowestBirth = lowestBirth;
+        this.highestBirth = highestBirth;
+        this.newestCommit = newestCommit;
+        this.highestBirthSoFar = highestBirthSoFar;
+    }
 
     void collect(long birth, List<Verdict> found) {
         if (birth < lowestBirth || birth > highestBirth) {
             return;
         }
-        long current = 0;
-        for (ByteReader in = data.reader(); in.hasMore(); ) {
-            current += in.readSigned();
-            long header = in.readVarint();
-            long detail = in.readSigned();
-            if (current == birth) {
-                Verdict.Kind kind = KINDS[(int) (header % KINDS.length)];
-                int attempt = (int) (header / KINDS.length);
-                found.add(new Verdict(kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail));
-            }
+        if (filter == null) {
+            filter = filterOf(data);
+        }
+        if (!filter.rulesOut(birth)) {
+            decode(data, birth, found);
         }
     }
 
@@ -44,23 +61,53 @@ record Block(Slice data, long lowestBirth, long highestBirth, long newestCommit,
         return new Block(Slice.of(in.readBytes()), in.readVarint(), in.readVarint(), in.readVarint(), in.readVarint());
     }
 
+    private static void decode(Slice data, long birth, List<Verdict> found) {
+        long current = 0;
+        for (ByteReader in = data.reader(); in.hasMore(); ) {
+            current += in.readSigned();
+            long header = in.readVarint();
+            long detail = in.readSigned();
+            if (current == birth) {
+                Verdict.Kind kind = KINDS[(int) (header % KINDS.length)];
+                int attempt = (int) (header / KINDS.length);
+                found.add(new Verdict(kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail));
+            }
+        }
+    }
+
+    private static BirthFilter filterOf(Slice data) {
+        var filter = new BirthFilter();
+        forEachBirth(data, filter::add);
+        return filter;
+    }
+
+    private static void forEachBirth(Slice data, LongConsumer action) {
+        long birth = 0;
+        for (ByteReader in = data.reader(); in.hasMore(); in.readVarint(), in.readSigned()) {
+            birth += in.readSigned();
+            action.accept(birth);
+        }
+    }
+
     /** A block that is still being filled. */
     static final class Builder {
         private static final int FULL_BYTES = 1024;
+
+        /** Fewer are decoded as quickly as a filter is asked, and most origins never have more. */
+        private static final int BYTES_WORTH_A_FILTER = 64;
 
         private final ByteWriter out = new ByteWriter(16);
         private long previousBirth;
         private long lowestBirth = Long.MAX_VALUE;
         private long highestBirth;
         private long newestCommit;
+        private @Nullable BirthFilter filter;
 
         /** Carries on filling a block from a checkpoint, so that all replicas cut their blocks alike. */
         static Builder resume(Block block) {
             var builder = new Builder();
             builder.out.writeRaw(block.data.array(), block.data.offset(), block.data.length());
-            for (ByteReader in = block.data.reader(); in.hasMore(); in.readVarint(), in.readSigned()) {
-                builder.previousBirth += in.readSigned();
-            }
+            forEachBirth(block.data, birth -> builder.previousBirth = birth);
             builder.lowestBirth = block.lowestBirth;
             builder.highestBirth = block.highestBirth;
             builder.newestCommit = block.newestCommit;
@@ -79,6 +126,18 @@ record Block(Slice data, long lowestBirth, long highestBirth, long newestCommit,
             if (committed) {
                 newestCommit = Math.max(newestCommit, verdict.detail());
             }
+            if (filter != null) {
+                filter.add(verdict.birth());
+            }
+        }
+
+        void collect(long birth, List<Verdict> found) {
+            if (filter == null && out.size() >= BYTES_WORTH_A_FILTER) {
+                filter = filterOf(out.toSlice());
+            }
+            if (filter == null || !filter.rulesOut(birth)) {
+                decode(out.toSlice(), birth, found);
+            }
         }
 
         boolean isFull() {
@@ -91,7 +150,9 @@ record Block(Slice data, long lowestBirth, long highestBirth, long newestCommit,
         }
 
         Block seal(long highestBirthSoFar) {
-            return new Block(Slice.of(out.toArray()), lowestBirth, highestBirth, newestCommit, highestBirthSoFar);
+            var block = new Block(Slice.of(out.toArray()), lowestBirth, highestBirth, newestCommit, highestBirthSoFar);
+            block.filter = filter;
+            return block;
         }
     }
 }

@@ -14,18 +14,12 @@ final class OriginLog {
     private long highestBirth;
     private long heardThrough;
 
-    /** Made only for a busy origin whose births come out of order. It spares searches, and changes no answer. */
-    private @Nullable RecentBirths recent;
-
     void add(Verdict verdict) {
         if (filling == null) {
             filling = new Block.Builder();
         }
         filling.add(verdict);
         highestBirth = Math.max(highestBirth, verdict.birth());
-        if (recent != null) {
-            recent.add(verdict.birth());
-        }
         if (filling.isFull()) {
             sealed.add(filling.seal(highestBirth));
             filling = null;
@@ -33,17 +27,14 @@ final class OriginLog {
     }
 
     List<Verdict> find(long birth) {
-        if (birth > highestBirth || (recent != null && recent.rulesOut(birth))) {
+        if (birth > highestBirth) {
             return List.of();
-        }
-        if (recent == null && !sealed.isEmpty()) {
-            recent = new RecentBirths(highestBirth);
         }
         List<Verdict> found = new ArrayList<>();
         if (filling != null) {
-            filling.peek(highestBirth).collect(birth, found);
+            filling.collect(birth, found);
         }
-        for (int i = sealed.size() - 1; i >= 0 && sealed.get(i).highestBirthSoFar() >= birth; i--) {
+        for (int i = sealed.size() - 1; i >= 0 && sealed.get(i).highestBirthSoFar >= birth; i--) {
             sealed.get(i).collect(birth, found);
         }
         return found;
@@ -55,11 +46,9 @@ final class OriginLog {
 
     /** Drops the blocks that have served their time, and tells whether none is left. */
     boolean forget(long floor, long longFloor) {
-        Predicate<Block> spent = block -> Math.max(block.highestBirth(), block.newestCommit()) < floor
-                && (block.newestCommit() <= heardThrough || block.newestCommit() < longFloor);
-        if (sealed.removeIf(spent) && sealed.isEmpty()) {
-            recent = null;
-        }
+        Predicate<Block> spent = block -> Math.max(block.highestBirth, block.newestCommit) < floor
+                && (block.newestCommit <= heardThrough || block.newestCommit < longFloor);
+        sealed.removeIf(spent);
         if (filling != null && spent.test(filling.peek(highestBirth))) {
             filling = null;
         }
