@@ -67,6 +67,9 @@ final class Sender {
         }
         if (call.stage == Stage.SENT) {
             shortcuts.endErrand(call.id);
+            if (next == Stage.RUNNING) {
+                window.onDenied();
+            }
         }
         sentCount += (next == Stage.SENT ? 1 : 0) - (call.stage == Stage.SENT ? 1 : 0);
         awaitingTurns += (next == Stage.AWAITING_TURN ? 1 : 0) - (call.stage == Stage.AWAITING_TURN ? 1 : 0);

@@ -17,8 +17,8 @@ final class Window {
 
     private static final long ROUND_MICROS = Micros.ofMillis(100);
 
-    /** The queueing that is put up with, beyond twice the time that a commit takes on an idle cluster. */
-    private static final long TARGET_MICROS = Micros.ofMillis(120);
+    /** For so long after a slow round the window is near the right size, and a large step would only overshoot. */
+    private static final long CAUTION_MICROS = Micros.ofSeconds(2);
 
     private static final double DEEPEST_CUT = 0.5;
     private static final double LIGHTEST_CUT = 0.85;
@@ -33,6 +33,7 @@ final class Window {
     /** One bad second may be a pause of a collector, and accepting its delay would open the window in the midst of an overload. */
     private static final int PERIODS_TO_GIVE_UP = 2;
 
+    private final Tolerance tolerance = new Tolerance();
     private int size = MAX_SIZE;
     private long idleMicros = Micros.ofSeconds(10);
 
@@ -68,9 +69,14 @@ final class Window {
         return lastMeanMicros;
     }
 
+    void onDenied() {
+        tolerance.onLost();
+    }
+
     /** Notes that an attempt has come back, while so many were in flight and so many calls awaited turns. */
     void onBack(long sentMicros, long nowMicros, int inFlight, int awaitingTurns) {
         anyWasQuick |= nowMicros - sentMicros <= allowedMicros();
+        tolerance.onWon(nowMicros - sentMicros, nowMicros);
         countForRate(nowMicros);
         if (sentMicros < slowAtMicros) {
             return;
@@ -107,7 +113,7 @@ final class Window {
         if (periodsHeldBackInVain >= PERIODS_TO_GIVE_UP) {
             // Holding back has cost throughput and not cured the delay, so the way itself has become longer.
             long toAllowMicros = Math.min(lastMeanMicros + lastMeanMicros / 4, 3 * allowedMicros());
-            idleMicros = Math.max(idleMicros, (toAllowMicros - TARGET_MICROS) / 2);
+            idleMicros = Math.max(idleMicros, (toAllowMicros - tolerance.micros()) / 2);
             rememberedPerMicro = 0;
         }
         rememberedPerMicro = Math.max(perMicro, REMEMBERED_RATE_DECAY * rememberedPerMicro);
@@ -120,7 +126,7 @@ final class Window {
         long meanMicros = totalMicros / samples;
         boolean slow = slowSamples > samples / 2;
         if (!slow && !mostAwaitTurns) {
-            size = Math.min(MAX_SIZE, size + 1 + size / 4);
+            size = Math.min(MAX_SIZE, size + 1 + size / (nowMicros < slowAtMicros + CAUTION_MICROS ? 16 : 4));
         } else if (mostAwaitTurns || lastRoundWasSlow) {
             shrink(meanMicros);
         }
@@ -146,6 +152,6 @@ final class Window {
     }
 
     private long allowedMicros() {
-        return 2 * idleMicros + TARGET_MICROS;
+        return 2 * idleMicros + tolerance.micros();
     }
 }

@@ -31,6 +31,35 @@ class WindowTest {
         assertThat(window.hasRoom(100, 0)).isFalse();
     }
 
+    @Test
+    void queueingThatCostsOnlyTimeIsPutUpWith() {
+        comeBack(500, 5, attempt -> 100);
+
+        assertThat(window.hasRoom(100, 0)).isTrue();
+    }
+
+    @Test
+    void theSameQueueingIsCutOnceItMakesManyAttemptsLose() {
+        comeBack(500, 5, attempt -> {
+            if (attempt % 2 == 0) {
+                window.onDenied();
+            }
+            return 100;
+        });
+
+        assertThat(window.hasRoom(100, 0)).isFalse();
+    }
+
+    @Test
+    void lossesWithoutQueueingHoldNothingBack() {
+        comeBack(500, 5, attempt -> {
+            window.onDenied();
+            return 10;
+        });
+
+        assertThat(window.hasRoom(100, 0)).isTrue();
+    }
+
     private void comeBack(int perSecond, int seconds, IntUnaryOperator tookMillis) {
         for (int attempt = 0; attempt < perSecond * seconds; attempt++) {
             nowMicros += Micros.ofSeconds(1) / perSecond;
