@@ -2,7 +2,9 @@ package dev.hawser.cli.setup;
 
 import dev.hawser.launch.FixedHeap;
 import dev.hawser.launch.Jdk;
+import dev.hawser.launch.JitOptions;
 import dev.hawser.server.host.config.StartupException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -23,7 +25,10 @@ public final class ServerJvmOptions {
     static List<String> of(List<String> given, String... arguments) {
         try {
             ConfigOptions options = CommandLine.populateCommand(new ConfigOptions(), arguments);
-            return FixedHeap.options(Jdk.newest(), options.load().memory().mib(), given);
+            List<String> chosen = new ArrayList<>(JitOptions.FOR_SERVERS);
+            chosen.addAll(
+                    FixedHeap.options(Jdk.newest(), options.load().memory().mib(), given));
+            return chosen;
         } catch (CommandLine.ParameterException | StartupException startsNoServer) {
             return List.of();
         }
