@@ -96,11 +96,12 @@ final class Following {
         }
     }
 
-    /** Polls for the next urgent entry, unless they come too far apart for that to pay. */
+    /** Polls for the next urgent entry. That may be another group's, which shares the log but as a rule not the loop. */
     private void awaitNextUrgent() {
         long now = context.loop.nowMicros();
+        context.log.stayAwake(Context.AWAKE_MICROS);
         if (now < expectsUrgentUntilMicros) {
-            context.stayAwake();
+            context.loop.stayAwake(Context.AWAKE_MICROS);
         }
         expectsUrgentUntilMicros = now + Context.AWAKE_MICROS;
     }

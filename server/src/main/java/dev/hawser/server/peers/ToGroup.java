@@ -192,6 +192,14 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /** Says that the attempt after this is one of a {@link dev.hawser.kernel.runtime.Chain}. */
+    record Urge() implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(16);
+        }
+    }
+
     static ToGroup read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -225,6 +233,7 @@ public sealed interface ToGroup extends Message {
             case 13 -> new Relay(in.readInt(), in.readInt(), in.readList(ByteReader::readInt), in.readSlice());
             case 14 -> readDetour(in);
             case 15 -> new Fence(in.readInt(), TxId.read(in), in.readLong());
+            case 16 -> new Urge();
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

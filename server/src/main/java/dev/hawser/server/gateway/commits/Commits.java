@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.runtime.Chain;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -58,7 +59,7 @@ public final class Commits {
     }
 
     public Committer newCommitter(Caller caller) {
-        return new Committer(caller, budget.newAccount(caller.identity()));
+        return new Committer(caller, budget.newAccount(caller.identity()), new Chain());
     }
 
     public int inFlightCount() {
@@ -93,10 +94,20 @@ public final class Commits {
         var flight =
                 new InFlight(attempt, rank, bytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
         inFlight.put(id, flight);
+        if (from.chain().continues(routes.loop().nowMicros(), inFlight.size() == 1)) {
+            urge(split.groups());
+        }
         sendIfAllAreLed(flight);
         if (inFlight.size() == 1 && flight.sent && flight.writes && requests.size() == 1) {
             rouseBystanders(flight, requests.get(0).group);
         }
+    }
+
+    /** Has the threads on a chain's way poll. Its process can do nothing until they have each woken in turn. */
+    private void urge(List<Integer> groups) {
+        routes.loop().stayAwake(Chain.AWAKE_MICROS);
+        routes.hub().stayAwake(Chain.AWAKE_MICROS);
+        groups.forEach(group -> routes.send(group, new ToGroup.Urge()));
     }
 
     /**

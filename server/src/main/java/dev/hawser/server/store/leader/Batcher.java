@@ -60,6 +60,7 @@ final class Batcher {
     private boolean catchUpScheduled;
     private boolean hurried;
     private boolean overtaking;
+    private boolean urged;
 
     /** The part of the latest commands that others queued behind. */
     private double turnsPart;
@@ -117,6 +118,11 @@ final class Batcher {
         overtaking = true;
         log(command, callback);
         turnsPart += SMOOTHING;
+    }
+
+    /** Makes the next batch urgent, if the group has nothing else to do. */
+    void urge() {
+        urged = inFlight.isEmpty();
     }
 
     /** Logs a commit once the stamps reach its time. Sooner would drag them forward. */
@@ -273,12 +279,13 @@ final class Batcher {
         }
         hurried = !queued.isEmpty();
         inFlight.add(new Flight(batch, items, context.nowMicros()));
-        if (overtaking && mostlyServesTurns()) {
+        if (urged || (overtaking && mostlyServesTurns())) {
             replica.proposeUrgently(out.takeArray());
         } else {
             replica.propose(out.takeArray());
         }
         overtaking = false;
+        urged = false;
         catchUp();
     }
 }

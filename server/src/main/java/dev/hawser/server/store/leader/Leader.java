@@ -118,6 +118,8 @@ public final class Leader {
         } else if (message instanceof ToGroup.Rouse rouse) {
             // Posted, so that the batch with the attempt has been stamped by then.
             context.loop().execute(() -> rouse(server, rouse.groups()));
+        } else if (message instanceof ToGroup.Urge) {
+            batcher.urge();
         } else if (message instanceof ToGroup.Want want) {
             pledges.onWant(want);
         } else if (message instanceof ToGroup.QueueForTurn request) {

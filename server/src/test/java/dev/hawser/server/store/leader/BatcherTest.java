@@ -54,6 +54,21 @@ class BatcherTest {
         assertThat(replica.urgentBatches).isEqualTo(urgentBefore);
     }
 
+    @Test
+    void aCommitOfAChainIsUrgentOnlyIfItFindsTheGroupIdle() {
+        batcher.urge();
+        commit();
+        commit();
+        assertThat(replica.urgentBatches).isOne();
+
+        batcher.log(ANY, vote -> {});
+        loop.settle();
+        batcher.urge();
+        commit();
+        replicate();
+        assertThat(replica.urgentBatches).isOne();
+    }
+
     private void handOff() {
         batcher.logAtOnce(ANY, vote -> {});
         replicate();
