@@ -10,6 +10,7 @@ import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
+import dev.hawser.server.store.feed.FeedTail;
 import dev.hawser.server.store.state.ScriptedGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ class PledgesTest {
     private final GroupContext context = new LoneServer().contextOn(loop);
     private final ScriptedGroup group = new ScriptedGroup();
     private final NotingReplica replica = new NotingReplica();
-    private final Batcher batcher = newBatcher();
+    private final Batcher batcher = new Batcher(context, replica, new Stamps(loop::nowMicros, context.clock()));
     private final Pledges pledges = new Pledges(context, group.state(), batcher);
     private final List<ToHub.Pledge> heard = new ArrayList<>();
 
@@ -74,16 +75,18 @@ class PledgesTest {
     }
 
     @Test
-    void theNextLeaderWaitsUntilItCanStampAboveAllThatMayHaveBeenPledged() {
-        Batcher next = newBatcher();
-        next.start(pledges.limit());
-        next.afterNextBatch(() -> {});
-        loop.passMillis(5);
+    void aNextLeaderWhoseClockIsBehindWaitsUntilItCanStampAboveThePledge() {
+        loop.passMillis(20);
+        long pledged = pledges.closed().last();
+
+        GroupContext behind = new LoneServer().contextOn(loop);
+        var next = new Leader(behind, group.state(), new FeedTail(1 << 10), replica, 2);
+        next.start();
+        loop.passMillis(10);
         assertThat(replica.batches).isZero();
 
-        loop.passMillis(1_000);
-
-        assertThat(next.inFlight().clock()).isEqualTo(pledges.limit());
+        loop.passMillis(20);
+        assertThat(next.inFlight().clock()).isBetween(pledged, behind.clock().now());
     }
 
     private long wantThePresent() {
@@ -91,9 +94,5 @@ class PledgesTest {
         pledges.onWant(new ToGroup.Want(LoneServer.ID, now));
         loop.settle();
         return now;
-    }
-
-    private Batcher newBatcher() {
-        return new Batcher(context, replica, new Stamps(loop::nowMicros, context.clock()));
     }
 }
