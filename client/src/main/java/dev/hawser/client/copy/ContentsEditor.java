@@ -1,6 +1,7 @@
 package dev.hawser.client.copy;
 
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package dev.hawser.client.copy;
 
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;

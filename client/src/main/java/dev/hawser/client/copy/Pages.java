@@ -40,7 +40,7 @@ public final class Pages {
     }
 
     public byte @Nullable [] get(Key key) {
-        return get(key, KeyHash.of(key));
+        return get(key, key.hashCode());
     }
 
     byte @Nullable [] get(Key key, int hash) {

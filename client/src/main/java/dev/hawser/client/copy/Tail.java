@@ -3,6 +3,7 @@ package dev.hawser.client.copy;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
@@ -123,7 +124,7 @@ final class Tail {
 
     /** Returns the key's object as it was at the length. */
     byte @Nullable [] get(Key key, int through) {
-        int hash = KeyHash.of(key);
+        int hash = key.hashCode();
         int position = newest(hash);
         if (position == 0) {
             return base.get(key, hash);
@@ -146,7 +147,7 @@ final class Tail {
 
     /** Tells whether a change to the key may have been appended since the tail had the length. */
     boolean mayHaveChanged(Key key, int since) {
-        return newest(KeyHash.of(key)) > since;
+        return newest(key.hashCode()) > since;
     }
 
     /** Returns the objects as they were at the length. It goes on from the last fold, by any thread, if it can. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.nio.ByteBuffer;

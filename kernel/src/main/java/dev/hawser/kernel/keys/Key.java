@@ -22,6 +22,9 @@ public final class Key implements Span, Comparable<Key> {
 
     private final byte[] bytes;
 
+    /** Worked out when it is first asked for. Threads that race to do so get the same. */
+    private int hash;
+
     private Key(byte[] bytes) {
         this.bytes = bytes;
     }
@@ -96,7 +99,10 @@ public final class Key implements Span, Comparable<Key> {
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(bytes);
+        if (hash == 0) {
+            hash = KeyHash.of(bytes, 0, bytes.length);
+        }
+        return hash;
     }
 
     /** Shows printable ASCII as it is, and other bytes as {@code \xNN}. */

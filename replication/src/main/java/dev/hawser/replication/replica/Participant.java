@@ -147,7 +147,9 @@ final class Participant {
             leadership.flush();
         }
         context.log.flush();
-        applier.applySome();
+        if (leadership != null || context.isRejoining() || !applier.isGathering()) {
+            applier.applySome();
+        }
         if (context.isRejoining() && applier.index() >= readmitIndex) {
             context.readmit();
             if (leadership == null && raft.leader() != 0) {

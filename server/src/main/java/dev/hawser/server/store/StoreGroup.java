@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreGroup {
     private static final int REPORT_LIMIT = 10;
     private static final long NOTICEABLE_DOUBT_MICROS = Micros.ofMillis(500);
-    private static final long TRIM_PERIOD_MICROS = Micros.ofSeconds(1);
+    private static final long TIDY_PERIOD_MICROS = Micros.ofSeconds(1);
 
     private final GroupContext context;
     private final long bornAfter;
@@ -39,8 +39,9 @@ public final class StoreGroup {
     private @Nullable Replica replica;
     private @Nullable Leader leader;
     private @Nullable Timer aging;
-    private @Nullable Timer trimming;
+    private @Nullable Timer tidying;
     private long commits;
+    private long commitsWhenTidied;
     private long denials;
 
     /** Makes a replica of a group that takes only ids born after the given time. */
@@ -76,7 +77,7 @@ public final class StoreGroup {
                 .every(
                         gauge.periodMicros(),
                         () -> context.sendToGroup(context.group(), gauge.sample(context.nowMicros(), state.settled())));
-        trimming = context.loop().every(TRIM_PERIOD_MICROS, this::trimTail);
+        tidying = context.loop().every(TIDY_PERIOD_MICROS, this::tidy);
     }
 
     public GroupReport report() {
@@ -87,15 +88,13 @@ public final class StoreGroup {
                 .map(prepared -> new GroupReport.InDoubt(
                         prepared.id().id(), prepared.groups(), now - prepared.proposal(), prepared.isParked()))
                 .toList();
-        long objects = state.shares().stream()
-                .mapToLong(share -> share.objects().size())
-                .sum();
+
         List<GroupReport.HotObject> hottest = leader == null ? List.of() : leader.hottest(REPORT_LIMIT);
         return new GroupReport(
                 state.last(),
                 state.closed().lowest(),
-                state.shares().size(),
-                objects,
+                state.shareCount(),
+                state.objectCount(),
                 commits,
                 denials,
                 inDoubt,
@@ -107,14 +106,19 @@ public final class StoreGroup {
         if (aging != null) {
             aging.cancel();
         }
-        if (trimming != null) {
-            trimming.cancel();
+        if (tidying != null) {
+            tidying.cancel();
         }
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
 
-    /** The tail holds deleted keys and their last values, so it goes by the retention of deletes. */
-    private void trimTail() {
+    private void tidy() {
+        if (commits == commitsWhenTidied) {
+            state.settleSome();
+        }
+        commitsWhenTidied = commits;
+        // The tail holds deleted keys and their last values, so it goes by the retention of deletes.
+
         tail.dropAddedBefore(context.nowMicros() - context.settings().deleteRetentionMicros());
     }
 
@@ -148,6 +152,11 @@ public final class StoreGroup {
             if (leader != null) {
                 leader.onApplied(result);
             }
+        }
+
+        @Override
+        public boolean mayLagOnFollowers() {
+            return true;
         }
 
         @Override

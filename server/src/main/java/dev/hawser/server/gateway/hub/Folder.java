@@ -1,23 +1,19 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.keys.Prefetch;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.shares.ChangeRun;
 import dev.hawser.server.shares.ShareObjects;
-import dev.hawser.server.shares.Stored;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 
 /**
  * Moves old entries from tails into bases, a slice at a time, so that feeds never wait long behind it. A share is
  * folded in batches because each new base copies the nodes of the tree that it touches.
  */
 final class Folder {
-    private static final int CHANGES_PER_SLICE = 32;
 
     private final Loop loop;
     private final Deque<Fold> folds = new ArrayDeque<>();
@@ -69,12 +65,7 @@ final class Folder {
                 return true;
             }
             ShareObjects objects = share.objects();
-            List<TimedChange> slice = readSlice();
-            var prefetch = new Prefetch<>(Stored::object);
-            slice.forEach(next ->
-                    prefetch.add(objects.objects(), next.change().key(), !(next.change() instanceof Change.Put)));
-            prefetch.finish();
-            slice.forEach(next -> objects.apply(next.change(), next.time()));
+            foldSome(objects);
             if (changes.hasMore() || log.hasMore()) {
                 return false;
             }
@@ -84,20 +75,19 @@ final class Folder {
             return true;
         }
 
-        private List<TimedChange> readSlice() {
-            List<TimedChange> slice = new ArrayList<>(CHANGES_PER_SLICE);
-            while (slice.size() < CHANGES_PER_SLICE && (changes.hasMore() || log.hasMore())) {
+        private void foldSome(ShareObjects objects) {
+            var run = new ChangeRun();
+            for (int left = ChangeRun.CHANGES_AT_ONCE; left > 0 && (changes.hasMore() || log.hasMore()); ) {
                 if (changes.hasMore()) {
-                    slice.add(new TimedChange(Change.read(changes), time));
+                    run.add(objects, Change.read(changes), time);
+                    left--;
                 } else {
                     LogEntry entry = LogEntry.read(log);
                     time = entry.time();
                     changes = entry.changes().reader();
                 }
             }
-            return slice;
+            run.finish();
         }
     }
-
-    private record TimedChange(Change change, long time) {}
 }

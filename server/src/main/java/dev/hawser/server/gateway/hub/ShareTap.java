@@ -3,10 +3,14 @@ package dev.hawser.server.gateway.hub;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /** Where lanes find the hub's copy of a share. The hub keeps the copy while anybody holds the tap. */
 public final class ShareTap {
+    private static final AtomicReferenceFieldUpdater<ShareTap, @Nullable ShareWindow> WINDOW =
+            AtomicReferenceFieldUpdater.newUpdater(ShareTap.class, ShareWindow.class, "window");
+
     private final int share;
     private final GroupProgress progress;
     private final AtomicInteger holders = new AtomicInteger();
@@ -51,7 +55,8 @@ public final class ShareTap {
         return holders.get() > 0;
     }
 
+    /** The closed time follows, and that store waits for all earlier ones. This one need not, so their waits for memory overlap. */
     void publish(@Nullable ShareWindow next) {
-        window = next;
+        WINDOW.lazySet(this, next);
     }
 }

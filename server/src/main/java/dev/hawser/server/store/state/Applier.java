@@ -8,8 +8,6 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.OrderedMap;
-import dev.hawser.kernel.keys.Prefetch;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
@@ -17,8 +15,6 @@ import dev.hawser.kernel.objects.Effects;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.shares.ShareObjects;
-import dev.hawser.server.shares.Stored;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one batch to a group's state. This is the commit protocol of {@code docs/design.md}, as replicas see it. */
 public final class Applier {
-    /** Few enough that all they touch stays in the cache until it is used. */
-    private static final int COMMANDS_PER_PREFETCH = 32;
-
     private static final int MAX_DOUBT_BYTES = Attempt.MAX_BYTES / 2;
 
     private final GroupState state;
@@ -60,11 +53,8 @@ public final class Applier {
         var applier = new Applier(state, batch);
         state.last = Math.max(state.last, batch.clock());
         List<@Nullable Vote> votes = new ArrayList<>(batch.commands().size());
-        for (int from = 0; from < batch.commands().size(); from += COMMANDS_PER_PREFETCH) {
-            List<Command> commands =
-                    batch.commands().subList(from, Math.min(batch.commands().size(), from + COMMANDS_PER_PREFETCH));
-            applier.prefetch(commands);
-            commands.forEach(command -> votes.add(applier.apply(command)));
+        for (Command command : batch.commands()) {
+            votes.add(applier.apply(command));
         }
         state.closed = null;
         var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray());
@@ -72,35 +62,6 @@ public final class Applier {
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
         return new Result(votes, step);
-    }
-
-    private void prefetch(List<Command> commands) {
-        var prefetch = new Prefetch<>(Stored::object);
-        for (Command command : commands) {
-            if (command instanceof Command.Validate validate) {
-                prefetch(prefetch, validate.attempt(), !validate.leavesMarks());
-            } else if (command instanceof Command.Commit commit) {
-                Prepared prepared = state.undecided.get(commit.attempt());
-                if (prepared != null) {
-                    prefetch(prefetch, prepared.attempt(), true);
-                }
-            }
-        }
-        prefetch.finish();
-    }
-
-    /** What an attempt writes it has mostly read, so its reads stand for all that it will touch. */
-    private void prefetch(Prefetch<Stored> prefetch, Attempt attempt, boolean writesNow) {
-        for (Part part : attempt.parts()) {
-            boolean merges = false;
-            for (int i = 0; writesNow && i < part.writes().size(); i++) {
-                merges |= !(part.writes().get(i) instanceof Change.Put);
-            }
-            OrderedMap<Stored> objects = state.share(part.share()).objects();
-            for (int i = 0; i < part.reads().size(); i++) {
-                prefetch.add(objects, part.reads().get(i).from(), merges);
-            }
-        }
     }
 
     private @Nullable Vote apply(Command command) {
@@ -242,10 +203,7 @@ public final class Applier {
             if (!part.writes().isEmpty()) {
                 long closed = closedBefore.ofShare(part.share());
                 invariant(time > closed, "an entry at %s lies within the closed time %s", time, closed);
-                var entry = new EntryWriter(
-                        state.shares.computeIfAbsent(part.share(), unused -> new ShareObjects()),
-                        time,
-                        state.entryRoom);
+                var entry = new EntryWriter(state.shareToWrite(part.share()), time, state.entryRoom);
                 changes.accept(part, entry);
                 // A step that is past the limit will be dropped, so the rest of it need not be built.
                 if (feed.size() <= FeedStep.MAX_BYTES) {

@@ -3,9 +3,11 @@ package dev.hawser.server.store.state;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds who holds claims on some keys. It serves both the marks of prepared attempts and the queues for turns. */
 public final class ClaimTable<H> {
-    private final Map<Integer, OfShare<H>> shares = new HashMap<>();
+    private final IntMap<OfShare<H>> shares = new IntMap<>();
     private final Comparator<? super H> order;
 
     /** Makes a table that keeps the holders of each key in the order, so that a long queue is never searched. */
@@ -98,7 +100,18 @@ public final class ClaimTable<H> {
     /** Tells cheaply whether anything is claimed in a share that the attempt touches. */
     public boolean concerns(Attempt attempt) {
         for (Part part : attempt.parts()) {
-            if (shares.containsKey(part.share())) {
+            if (shares.get(part.share()) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Tells whether any of the attempt's claims might overlap one that is held, without making them. */
+    public boolean mayMeet(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            OfShare<H> share = shares.get(part.share());
+            if (share != null && share.mayMeet(part)) {
                 return true;
             }
         }
@@ -203,6 +216,24 @@ public final class ClaimTable<H> {
                 ordered.put(key, peers);
             }
             return peers;
+        }
+
+        boolean mayMeet(Part part) {
+            if (!ranges.isEmpty() || !part.guards().isEmpty()) {
+                return true;
+            }
+            for (int i = 0; i < part.reads().size(); i++) {
+                if (!(part.reads().get(i) instanceof Key key) || keys.containsKey(key)) {
+                    return true;
+                }
+            }
+            for (int i = 0; i < part.writes().size(); i++) {
+                Write write = part.writes().get(i);
+                if (write.changesAnOrder() || keys.containsKey(write.key())) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         void forget(Key key) {

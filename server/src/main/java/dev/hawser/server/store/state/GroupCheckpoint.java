@@ -3,12 +3,14 @@ package dev.hawser.server.store.state;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.StateMachine;
-import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.ShareCopy;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,11 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         SHARE
     }
 
-    private record Source(byte[] prefix, Iterator<byte[]> chunks) {}
+    private record Source(byte[] prefix, Iterable<byte[]> chunks) {}
 
     private final Deque<Source> sources = new ArrayDeque<>();
+    private byte[] prefix = {};
+    private Iterator<byte[]> chunks = Collections.emptyIterator();
 
     public GroupCheckpoint(GroupState state, int chunkBytes) {
         var header = new ByteWriter()
@@ -42,24 +46,29 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 prefix(Kind.PREPARED),
                 prepared.stream().map(GroupCheckpoint::encode).iterator());
         add(prefix(Kind.LEDGER), state.ledger.chunks(chunkBytes));
-        state.shares.forEach((id, share) ->
-                add(prefix(Kind.SHARE).writeVarint(id), share.freeze().chunks(chunkBytes)));
+        state.shares.forEach((id, share) -> {
+            Supplier<ShareCopy> copy = share.freezeQuickly();
+            sources.add(new Source(
+                    prefix(Kind.SHARE).writeVarint(id).toArray(),
+                    () -> copy.get().chunks(chunkBytes)));
+        });
     }
 
     @Override
     public byte @Nullable [] nextChunk() {
-        while (!sources.isEmpty()) {
-            Source source = sources.element();
-            if (source.chunks().hasNext()) {
-                byte[] chunk = source.chunks().next();
-                return new ByteWriter(source.prefix().length + chunk.length)
-                        .writeRaw(source.prefix())
-                        .writeRaw(chunk)
-                        .toArray();
+        while (!chunks.hasNext()) {
+            Source next = sources.poll();
+            if (next == null) {
+                return null;
             }
-            sources.remove();
+            prefix = next.prefix();
+            chunks = next.chunks().iterator();
         }
-        return null;
+        byte[] chunk = chunks.next();
+        return new ByteWriter(prefix.length + chunk.length)
+                .writeRaw(prefix)
+                .writeRaw(chunk)
+                .toArray();
     }
 
     /** Adds one chunk to a state that started empty. */
@@ -75,16 +84,13 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
             }
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);
-            case SHARE ->
-                state.shares
-                        .computeIfAbsent(in.readInt(), unused -> new ShareObjects())
-                        .load(in);
+            case SHARE -> state.shareToWrite(in.readInt()).load(in);
         }
         in.expectEnd();
     }
 
-    private void add(ByteWriter prefix, Iterator<byte[]> chunks) {
-        sources.add(new Source(prefix.toArray(), chunks));
+    private void add(ByteWriter start, Iterator<byte[]> frozen) {
+        sources.add(new Source(start.toArray(), () -> frozen));
     }
 
     private static ByteWriter prefix(Kind kind) {

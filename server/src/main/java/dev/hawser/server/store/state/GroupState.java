@@ -2,22 +2,20 @@ package dev.hawser.server.store.state;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ledger;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** All that a group's replicas agree on. Only an {@link Applier} changes it. */
 public final class GroupState {
-    final Map<Integer, ShareObjects> shares = new HashMap<>();
+    private static final int CHANGES_SETTLED_AT_ONCE = 2_048;
+
+    final IntMap<StoredShare> shares = new IntMap<>();
     final Undecided undecided = new Undecided();
     final Ledger ledger = new Ledger();
     final long bornAfter;
@@ -27,7 +25,8 @@ public final class GroupState {
 
     final ByteWriter entryRoom = new ByteWriter();
 
-    private final ShareObjects neverWritten = new ShareObjects();
+    private final WriteBehind writeBehind = new WriteBehind();
+    private final StoredShare neverWritten = new StoredShare(writeBehind);
     long index;
     long last;
     int highestPartner;
@@ -79,12 +78,33 @@ public final class GroupState {
     }
 
     /** Returns a share's objects. A share that was never written is empty, and takes no room. */
-    public ShareObjects share(int id) {
-        return shares.getOrDefault(id, neverWritten);
+    public StoredShare share(int id) {
+        StoredShare share = shares.get(id);
+        return share == null ? neverWritten : share;
     }
 
-    public Collection<ShareObjects> shares() {
-        return Collections.unmodifiableCollection(shares.values());
+    StoredShare shareToWrite(int id) {
+        StoredShare share = shares.get(id);
+        if (share == null) {
+            share = new StoredShare(writeBehind);
+            shares.put(id, share);
+        }
+        return share;
+    }
+
+    public int shareCount() {
+        return shares.size();
+    }
+
+    /** Returns the number of objects. A busy group's may lack the newest, as settling all changes would hold it up. */
+    public long objectCount() {
+        settleSome();
+        return shares.values().stream().mapToLong(StoredShare::settledCount).sum();
+    }
+
+    /** Does about a millisecond of the work that the shares have put off. It changes nothing that replicas must agree on. */
+    public void settleSome() {
+        writeBehind.settle(CHANGES_SETTLED_AT_ONCE);
     }
 
     /** Returns what the group has said of the attempt, or null if it has said nothing. */

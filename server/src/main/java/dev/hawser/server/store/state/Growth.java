@@ -5,19 +5,18 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.server.shares.ShareObjects;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Finds out, without merging any patch, whether a part could take an object past the limit on its size. */
 final class Growth {
     /** No counter is larger. */
-    private static final int COUNTER_BYTES = 16;
+    static final int COUNTER_BYTES = 16;
 
     private Growth() {}
 
     /** The answer depends only on the objects, so all replicas give the same. */
-    static boolean mayPassLimit(ShareObjects share, Part part) {
+    static boolean mayPassLimit(StoredShare share, Part part) {
         long mostBytes = share.largestBytes();
         for (Write write : part.writes()) {
             mostBytes += bytesOf(write);
@@ -25,7 +24,7 @@ final class Growth {
         return mostBytes > Fields.MAX_OBJECT_BYTES && mayPassLimitAtSomeKey(share, part);
     }
 
-    private static boolean mayPassLimitAtSomeKey(ShareObjects share, Part part) {
+    private static boolean mayPassLimitAtSomeKey(StoredShare share, Part part) {
         Map<Key, Long> writtenBytes = new HashMap<>();
         for (Write write : part.writes()) {
             long written = writtenBytes.merge(write.key(), (long) bytesOf(write), Long::sum);

@@ -11,7 +11,6 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,14 +60,14 @@ public final class Validator {
     /** Finds a read that has been, or may have been, overwritten since the snapshot. That can never be undone. */
     public @Nullable Obstacle staleRead(Attempt attempt) {
         for (Part part : attempt.parts()) {
-            ShareObjects share = state.share(part.share());
+            StoredShare share = state.share(part.share());
             boolean deletesForgotten = attempt.snapshot() < share.horizon();
             for (Span read : part.reads()) {
                 Key written = share.writtenAfter(read, attempt.snapshot());
                 if (written != null) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), written);
                 }
-                if (deletesForgotten && (read instanceof KeyRange || share.get(read.from()) == null)) {
+                if (deletesForgotten && (read instanceof KeyRange || share.objectAt(read.from()) == null)) {
                     return Obstacle.lasting(Denial.Reason.SNAPSHOT_TOO_OLD, part.share(), read.from());
                 }
             }
@@ -78,7 +77,7 @@ public final class Validator {
 
     private @Nullable Obstacle mark(Attempt attempt) {
         ClaimTable<Prepared> marks = state.undecided.marks();
-        if (!marks.concerns(attempt)) {
+        if (!marks.mayMeet(attempt)) {
             return null;
         }
         for (Claim claim : Claim.of(attempt)) {
@@ -108,7 +107,7 @@ public final class Validator {
     }
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {
-        ShareObjects share = state.share(part.share());
+        StoredShare share = state.share(part.share());
         for (Guard guard : part.guards()) {
             if (guard instanceof Guard.Between bounds) {
                 Obstacle obstacle = escrowOf(part, guard.key()).checkOwn(bounds);

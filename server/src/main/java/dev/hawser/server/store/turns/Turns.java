@@ -7,12 +7,12 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.state.ClaimTable;
 import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
 import dev.hawser.server.store.state.Prepared;
+import dev.hawser.server.store.state.StoredShare;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -221,7 +221,7 @@ public final class Turns {
         long time = 0;
         for (Claim claim : ticket.claims()) {
             if (claim.mode() == Claim.Mode.READ) {
-                ShareObjects share = state.share(claim.share());
+                StoredShare share = state.share(claim.share());
                 long written = claim.span() instanceof Key key ? share.lastWriteOf(key) : share.lastWrite();
                 time = Math.max(time, Math.max(written, share.horizon()));
             }

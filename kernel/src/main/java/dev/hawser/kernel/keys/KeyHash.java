@@ -1,22 +1,17 @@
-package dev.hawser.client.copy;
+package dev.hawser.kernel.keys;
 
-import dev.hawser.kernel.keys.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** The hash by which pages and tails find keys. Keys differ in few bytes, so every bit must depend on all of them. */
-final class KeyHash {
+/** The hash by which tables find keys. Keys differ in few bytes, so every bit must depend on all of them. */
+public final class KeyHash {
     private static final long FACTOR = 0x9E3779B97F4A7C15L;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private KeyHash() {}
 
-    static int of(Key key) {
-        return of(key.bytes(), 0, key.length());
-    }
-
-    static int of(byte[] array, int from, int to) {
+    public static int of(byte[] array, int from, int to) {
         long hash = (long) to - from;
         if (to - from < Long.BYTES) {
             for (int next = from; next < to; next++) {
@@ -30,7 +25,7 @@ final class KeyHash {
         return of(hash ^ (long) LONGS.get(array, to - Long.BYTES));
     }
 
-    static int of(long value) {
+    public static int of(long value) {
         return (int) mix(mix(value));
     }
 
