@@ -16,6 +16,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [closed-times](closed-times.md) | Who must wait for an undecided commit? |
 | [client-views](client-views.md) | Which structure lets a process apply frames and keep old snapshots cheaply? Should values leave the heap? |
 | [cost-of-a-commit](cost-of-a-commit.md) | Where do a commit's microseconds go, and which of them could be saved? |
+| [waves](waves.md) | Where do a busy commit's milliseconds go, and why do cheaper replicas not shorten them? |
 | [cache-misses](cache-misses.md) | How are trees made fast when they do not fit the cache? |
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
 | [turns](turns.md) | What happens to a transaction that loses, and how fast can one object change hands? |
