@@ -76,6 +76,9 @@ export class Engine implements ConnectionListener {
         return this.calls.onMessage(message);
       case 'closing':
         return this.connection.send({ kind: 'leave' });
+      case 'referral':
+        // Without a second session to prepare the next gateway, a move could stall the view for seconds.
+        return this.connection.send({ kind: 'stay' });
       case 'pulse':
       case 'gateways':
       case 'hotKey':

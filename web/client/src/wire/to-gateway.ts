@@ -29,6 +29,7 @@ export type ToGateway =
     }
   | { kind: 'endTurn'; id: TransactionId }
   | { kind: 'leave' }
+  | { kind: 'stay' }
   | { kind: 'probe'; number: number }
   | { kind: 'renew'; token: string };
 
@@ -61,6 +62,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return writeId(out.byte(15).varint(message.request), message.id).i64(message.adopter);
     case 'leave':
       return out.byte(16);
+    case 'stay':
+      return out.byte(17);
     case 'probe':
       return out.byte(9).varint(message.number);
     case 'renew':

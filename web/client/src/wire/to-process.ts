@@ -58,6 +58,7 @@ export type ToProcess =
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; json: string }
   | { kind: 'closing' }
+  | { kind: 'referral'; gateways: string[] }
   | { kind: 'gateways'; gateways: string[] }
   | { kind: 'adopted'; request: number }
   | { kind: 'hotKey'; share: number; key: Key; gateway: string };
@@ -123,6 +124,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'adminReply', request: input.varint(), json: input.string() };
     case 18:
       return { kind: 'closing' };
+    case 19:
+      return { kind: 'referral', gateways: input.list(readString) };
     case 15:
       return { kind: 'gateways', gateways: input.list(readString) };
     case 16:

@@ -13,6 +13,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +126,47 @@ class ConnectionTest extends ClientStory {
 
         commit(submitted(), 101);
         assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aReferralIsDeclinedIfItsGatewayWasNotGivenOrDoesNotGetReady() {
+        var other = new ScriptedGateway(loop);
+        String present = gateway.dialled.get(0);
+        String next = present.equals("a:1") ? "b:1" : "a:1";
+        gateway.others.putAll(Map.of(next, other, "c:1", other));
+        other.unavailable = List.of(YARD);
+
+        gateway.send(new ToProcess.Gateways(List.of("c:1")), new ToProcess.Referral(List.of("c:1")));
+        gateway.take(ToGateway.Stay.class);
+        assertThat(other.dialled).isEmpty();
+
+        gateway.send(new ToProcess.Referral(List.of("c:1", next)));
+        loop.passMillis(9_000);
+        assertThat(gateway.takeAll(ToGateway.Stay.class)).isEmpty();
+        loop.passMillis(1_500);
+        gateway.take(ToGateway.Stay.class);
+        assertThat(other.dialled).containsExactly(next);
+        assertThat(other.isLinked()).isFalse();
+        assertThat(gateway.isLinked()).isTrue();
+    }
+
+    @Test
+    void aProcessFollowsOneReferralAMinute() {
+        var other = new ScriptedGateway(loop);
+        String first = gateway.dialled.get(0);
+        String next = first.equals("a:1") ? "b:1" : "a:1";
+        gateway.others.put(next, other);
+        gateway.send(new ToProcess.Referral(List.of(next)));
+        loop.passMillis(100);
+        assertThat(gateway.isLinked()).isFalse();
+        other.send(end(100));
+
+        other.send(new ToProcess.Referral(List.of(first)));
+        other.take(ToGateway.Stay.class);
+        loop.passMillis(60_000);
+        other.send(new ToProcess.Referral(List.of(first)));
+
+        assertThat(gateway.isLinked()).isTrue();
     }
 
     @Test

@@ -209,6 +209,7 @@ public final class Server {
         timers.add(loop.every(TICK_MICROS, this::tick));
         if (gateway != null) {
             gateway.start();
+            timers.add(gateway.keepEven(loop, control.liveness()::processesByGateway));
         }
     }
 
@@ -229,9 +230,11 @@ public final class Server {
     }
 
     private Heartbeats.Fitness fitness() {
+        boolean takesProcesses = gateway != null && isReady();
+        int processes = gateway == null ? 0 : gateway.processes();
         return replicas == null || shutdown.hasBegun() || diskFailure() != null
-                ? new Heartbeats.Fitness(false, List.of())
-                : new Heartbeats.Fitness(true, replicas.fitToLead());
+                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, processes)
+                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, processes);
     }
 
     private @Nullable String diskFailure() {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
     private static final long TICK_MICROS = Micros.ofMillis(250);
 
+    /** Ten seconds, in which a gateway that has just started can copy the shares of a full port. */
+    private static final int REFERRAL_TICKS = 40;
+
     private final Loop loop;
     private final Dialer dialer;
     private final Listener listener;
@@ -222,6 +225,8 @@ public final class Connection {
             onGoodbye(from, goodbye.problem());
         } else if (message instanceof ToProcess.Closing) {
             beginMove(from);
+        } else if (message instanceof ToProcess.Referral referral) {
+            followReferral(from, referral.gateways());
         } else if (message instanceof ToProcess.Gateways gateways) {
             itinerary.learn(gateways.addresses());
         } else if (message instanceof ToProcess.Pulse pulse) {
@@ -249,9 +254,26 @@ public final class Connection {
         closing.begin(new Move(
                 dialer,
                 itinerary.allBut(closing.address),
+                Move.UNTIL_THE_SESSION_ENDS,
                 () -> listener.helloAhead(cluster, tokens.current()),
                 address -> moveAtOnce(closing, address, "it is about to stop"),
                 () -> send(new ToGateway.Leave())));
+    }
+
+    private void followReferral(Session crowded, List<String> gateways) {
+        // An upload would have to start again, and a gateway that is not told the shares ahead would stall the view.
+        boolean isCheap = !crowded.isUploading()
+                && listener.helloAhead(cluster, tokens.current()).role() == ToGateway.Hello.Role.SHORTCUT;
+        crowded.begin(new Move(
+                dialer,
+                isCheap ? itinerary.toFollow(gateways) : List.of(),
+                REFERRAL_TICKS,
+                () -> listener.helloAhead(cluster, tokens.current()),
+                address -> {
+                    itinerary.onReferralFollowed();
+                    moveAtOnce(crowded, address, "it has more than its part of the processes");
+                },
+                () -> send(new ToGateway.Stay())));
     }
 
     private void onGoodbye(Session from, Problem problem) {

@@ -2,6 +2,7 @@ package dev.hawser.client.connection;
 
 import dev.hawser.client.ClientSettings;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,15 @@ final class Itinerary {
     /** A session that has lasted this long shows that the trouble is over. */
     private static final int SETTLED_TICKS = 4;
 
+    /** A gateway may seem well to its peers and yet drive its processes away. They go back only so often. */
+    private static final long REFERRAL_REST_MICROS = Micros.ofSeconds(60);
+
     private final ClientSettings settings;
     private final Loop loop;
     private final Backoff backoff = new Backoff();
     private final Hops hops = new Hops();
     private @Nullable AddressBook addresses;
+    private long staysUntilMicros = Long.MIN_VALUE;
 
     Itinerary(ClientSettings settings, Loop loop) {
         this.settings = settings;
@@ -31,6 +36,17 @@ final class Itinerary {
 
     List<String> allBut(String avoided) {
         return addresses().allBut(avoided);
+    }
+
+    /** Returns those of a referral's gateways that the process would move to. One that it was not given may be meant for others. */
+    List<String> toFollow(List<String> referred) {
+        return loop.nowMicros() < staysUntilMicros
+                ? List.of()
+                : referred.stream().filter(this::isGiven).toList();
+    }
+
+    void onReferralFollowed() {
+        staysUntilMicros = loop.nowMicros() + REFERRAL_REST_MICROS;
     }
 
     /** Returns where to send a scout, or null if every other gateway has one. */

@@ -13,12 +13,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the next gateway while the present one, which is about to stop, still serves the process.
+ * Finds the next gateway while the present one, which is about to stop or has too many, still serves the process.
  *
  * <p>A gateway that lacks the process's shares must copy them first, which can take seconds. So it is sent a hello that
  * names them, and the process moves only once it says that it has them all.
  */
 final class Move {
+    static final int UNTIL_THE_SESSION_ENDS = Integer.MAX_VALUE;
+
     private static final int MAX_SILENT_TICKS = 12;
 
     private final Dialer dialer;
@@ -26,16 +28,19 @@ final class Move {
     private final Supplier<ToGateway.Hello> hello;
     private final Consumer<String> onReady;
     private final Runnable onNowhereToGo;
+    private int ticksLeft;
     private @Nullable Visit visit;
 
     Move(
             Dialer dialer,
             List<String> candidates,
+            int patienceTicks,
             Supplier<ToGateway.Hello> hello,
             Consumer<String> onReady,
             Runnable onNowhereToGo) {
         this.dialer = dialer;
         this.candidates = new ArrayDeque<>(candidates);
+        this.ticksLeft = patienceTicks;
         this.hello = hello;
         this.onReady = onReady;
         this.onNowhereToGo = onNowhereToGo;
@@ -51,8 +56,14 @@ final class Move {
     }
 
     void tick() {
-        if (visit != null) {
+        if (visit == null) {
+            return;
+        }
+        if (--ticksLeft > 0) {
             visit.tick();
+        } else {
+            candidates.clear();
+            tryNext();
         }
     }
 

@@ -162,6 +162,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Answers {@code Referral}: the process will not move. */
+    record Stay() implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(17);
+        }
+    }
+
     /** Says that the process has all its shares up to the view, from another session. Later frames start there. */
     record Have(long view) implements ToGateway {
         @Override
@@ -211,6 +219,7 @@ public sealed interface ToGateway extends Message {
             case 14 -> new Have(in.readVarint());
             case 15 -> new Adopt(in.readInt(), TxId.read(in), in.readLong());
             case 16 -> new Leave();
+            case 17 -> new Stay();
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -162,6 +162,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Asks the process to move to one of some gateways that have far fewer, the emptiest first, or else to send {@code Stay}. */
+    record Referral(List<String> gateways) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(19).writeStrings(gateways);
+        }
+    }
+
     /** Replaces the addresses that {@link Welcome} gave. A session can outlive all the other gateways that it knew. */
     record Gateways(List<String> addresses) implements ToProcess {
         @Override
@@ -219,6 +227,7 @@ public sealed interface ToProcess extends Message {
             case 16 -> new HotKey(in.readInt(), Key.read(in), in.readString());
             case 17 -> new Adopted(in.readInt());
             case 18 -> new Closing();
+            case 19 -> new Referral(in.readList(ByteReader::readString));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -88,6 +88,7 @@ class WireVectorsTest {
         messages.put("renew", new ToGateway.Renew("newer"));
         messages.put("admin", new ToGateway.Admin(4, "status", "{}"));
         messages.put("leave", new ToGateway.Leave());
+        messages.put("stay", new ToGateway.Stay());
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("adopt", new ToGateway.Adopt(5, ID, -7));
         return messages;
@@ -138,6 +139,7 @@ class WireVectorsTest {
         messages.put("pulse", new ToProcess.Pulse(128, TIME, List.of(300)));
         messages.put("adminReply", new ToProcess.AdminReply(4, "{}"));
         messages.put("closing", new ToProcess.Closing());
+        messages.put("referral", new ToProcess.Referral(List.of("127.0.0.1:7400")));
         messages.put("gateways", new ToProcess.Gateways(List.of("127.0.0.1:7400")));
         messages.put("adopted", new ToProcess.Adopted(5));
         messages.put("hotKey", new ToProcess.HotKey(7, KEY, "127.0.0.1:7400"));

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway;
 
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.access.Authenticator;
@@ -14,15 +15,22 @@ import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Leaders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Serves processes: one hub that follows groups, and one lane of sessions on each of some loops. */
 public final class Gateway {
     private final Loop hubLoop;
     private final Hub hub;
     private final Reception reception;
+    private final Catalog catalog;
+    private final Balance balance;
     private final List<Lane> lanes = new ArrayList<>();
+    private int referringLane;
 
     /** Makes a gateway that does nothing until it is started. The hub's loop may also be a lane's. */
     public Gateway(
@@ -35,10 +43,21 @@ public final class Gateway {
             Loop hubLoop,
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
+        this.catalog = catalog;
+        this.balance = new Balance(mesh.self(), settings.unevenMicros());
         this.hub = new Hub(settings, hubLoop, mesh, clock, leaders, catalog);
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(
-                settings, mesh, clock, leaders, catalog, authenticator, hub, reception, new AtomicLong());
+                settings,
+                mesh,
+                clock,
+                leaders,
+                catalog,
+                authenticator,
+                hub,
+                reception,
+                new AtomicLong(),
+                new AtomicInteger());
         for (Loop loop : laneLoops) {
             lanes.add(new Lane(lanes.size(), loop, shared));
         }
@@ -58,6 +77,30 @@ public final class Gateway {
     /** Tells whether new sessions are welcome. Any thread may call it. */
     public boolean isReady() {
         return reception.whyClosed() == null;
+    }
+
+    /** Returns how many processes have their main session here. Any thread may call it. */
+    public int processes() {
+        return reception.processes();
+    }
+
+    /** Keeps referring processes to gateways that have far fewer. It is called on a loop on which the counts can be had. */
+    public Timer keepEven(Loop loop, Supplier<Map<Integer, Integer>> processesByServer) {
+        return loop.every(Balance.ROUND_MICROS, () -> referSome(processesByServer.get(), loop.nowMicros()));
+    }
+
+    private void referSome(Map<Integer, Integer> processesByServer, long nowMicros) {
+        Map<Integer, Integer> serving = new TreeMap<>(processesByServer);
+        serving.keySet().removeIf(server -> catalog.gatewayOn(server).isEmpty());
+        Balance.Advice advice = balance.review(serving, nowMicros);
+        if (advice != null) {
+            List<String> addresses =
+                    advice.servers().stream().map(catalog::gatewayOn).toList();
+            // The lanes take it in turns, so that they stay even too.
+            referringLane = (referringLane + 1) % lanes.size();
+            Lane lane = lanes.get(referringLane);
+            lane.loop().execute(() -> lane.refer(addresses, advice.atOnce()));
+        }
     }
 
     /** Lets commits in flight finish, and sends every process elsewhere. Any thread may call it. */

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  *     the net change and not a fresh copy
  * @param idleShareMicros how long the copy of a share is kept after its last session has gone
  * @param silenceMicros how long a session may go without sending anything or taking any of what waits for it
+ * @param unevenMicros how long another gateway must have had far fewer processes before some are referred to it
  * @param maxSessions how many sessions the gateway serves
  * @param commitsPerSession how many commits of one session may be in flight
  * @param commitsPerLane how many commits of all a lane's sessions may be in flight
@@ -26,6 +27,7 @@ public record GatewaySettings(
         long deleteRetentionMicros,
         long idleShareMicros,
         long silenceMicros,
+        long unevenMicros,
         int maxSessions,
         int commitsPerSession,
         int commitsPerLane) {
@@ -38,6 +40,7 @@ public record GatewaySettings(
             Micros.ofSeconds(60),
             Micros.ofSeconds(60),
             Micros.ofSeconds(10),
+            Micros.ofSeconds(15),
             20_000,
             8_192,
             16_384);
@@ -64,6 +67,10 @@ public record GatewaySettings(
         });
     }
 
+    public GatewaySettings withUneven(long micros) {
+        return with(draft -> draft.unevenMicros = micros);
+    }
+
     public GatewaySettings withLimits(int sessions, int perSession, int perLane) {
         return with(draft -> {
             draft.maxSessions = sessions;
@@ -87,6 +94,7 @@ public record GatewaySettings(
         long deleteRetentionMicros = deleteRetentionMicros();
         long idleShareMicros = idleShareMicros();
         long silenceMicros = silenceMicros();
+        long unevenMicros = unevenMicros();
         int maxSessions = maxSessions();
         int commitsPerSession = commitsPerSession();
         int commitsPerLane = commitsPerLane();
@@ -100,6 +108,7 @@ public record GatewaySettings(
                     deleteRetentionMicros,
                     idleShareMicros,
                     silenceMicros,
+                    unevenMicros,
                     maxSessions,
                     commitsPerSession,
                     commitsPerLane);

@@ -28,8 +28,17 @@ public sealed interface ToServer extends Message {
      * @param run a random number that changes when it restarts
      * @param takesReplicas whether it is a store whose disk works, and that is not about to stop
      * @param fitToLead the groups in which it is a voter that has caught up
+     * @param takesProcesses whether it is a gateway that is ready
+     * @param processes how many it serves
      */
-    record Alive(long cluster, long version, long run, boolean takesReplicas, List<Integer> fitToLead)
+    record Alive(
+            long cluster,
+            long version,
+            long run,
+            boolean takesReplicas,
+            List<Integer> fitToLead,
+            boolean takesProcesses,
+            int processes)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -38,7 +47,9 @@ public sealed interface ToServer extends Message {
                     .writeVarint(version)
                     .writeLong(run)
                     .writeBoolean(takesReplicas)
-                    .writeInts(fitToLead);
+                    .writeInts(fitToLead)
+                    .writeBoolean(takesProcesses)
+                    .writeVarint(processes);
         }
     }
 
@@ -133,7 +144,9 @@ public sealed interface ToServer extends Message {
                         in.readVarint(),
                         in.readLong(),
                         in.readBoolean(),
-                        in.readList(ByteReader::readInt));
+                        in.readList(ByteReader::readInt),
+                        in.readBoolean(),
+                        in.readInt());
             case 3 -> new AskDirectory(in.readInt());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

@@ -118,10 +118,15 @@ public final class SimulatedCluster {
 
     /** Starts a process whose bodies wait for up to so long on a loop of their own, or with 0, run at once. */
     public SimulatedClient newClient(int bodyLagMicros) {
+        return newClient(bodyLagMicros, gateways());
+    }
+
+    /** Starts a process that is given only some of the gateways. */
+    public SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given) {
         double clockRate = 1 + dice.between(-20, 20) / 1_000.0;
         var process = new SimulatedProcess(timeline, dice.fork(), "client" + ++clientCount, clockRate);
         List<String> addresses =
-                gateways().stream().map(server -> server.member().address()).toList();
+                given.stream().map(server -> server.member().address()).toList();
         return new SimulatedClient(this, process, dice.some(addresses.size(), addresses), bodyLagMicros);
     }
 

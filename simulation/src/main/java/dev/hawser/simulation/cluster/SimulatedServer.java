@@ -7,6 +7,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.World;
+import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
@@ -19,6 +20,8 @@ import dev.hawser.simulation.world.Violation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which one server runs, ends and runs again. */
@@ -80,6 +83,11 @@ public final class SimulatedServer {
 
     public boolean isReady() {
         return isUp() && running != null && running.isReady();
+    }
+
+    /** Asks the running server what it is doing. */
+    public CompletableFuture<ServerReport> report() {
+        return Objects.requireNonNull(running).report();
     }
 
     /** Takes effect at the next start. */

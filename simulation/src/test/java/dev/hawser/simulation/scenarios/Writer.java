@@ -7,6 +7,7 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Timeline;
 import dev.hawser.simulation.world.Violation;
 import java.util.List;
@@ -25,8 +26,12 @@ final class Writer {
     private boolean stopped;
 
     Writer(Scenario story, List<String> shares) {
+        this(story, shares, story.cluster.gateways());
+    }
+
+    Writer(Scenario story, List<String> shares, List<SimulatedServer> gateways) {
         timeline = story.cluster.timeline();
-        client = story.cluster.newClient(20);
+        client = story.cluster.newClient(20, gateways);
         story.await(client.open(shares));
     }
 

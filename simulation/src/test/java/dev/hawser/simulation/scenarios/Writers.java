@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import dev.hawser.Transaction;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -12,8 +13,12 @@ final class Writers {
     private final Scenario story;
 
     Writers(Scenario story, int count) {
+        this(story, count, story.cluster.gateways());
+    }
+
+    Writers(Scenario story, int count, List<SimulatedServer> gateways) {
         this.story = story;
-        all = Stream.generate(() -> new Writer(story, story.shares))
+        all = Stream.generate(() -> new Writer(story, story.shares, gateways))
                 .limit(count)
                 .toList();
     }

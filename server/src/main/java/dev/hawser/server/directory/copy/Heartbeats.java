@@ -58,7 +58,7 @@ public final class Heartbeats {
     }
 
     /** What this server can take on, as its heartbeat tells it. */
-    public record Fitness(boolean takesReplicas, List<Integer> fitToLead) {}
+    public record Fitness(boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int processes) {}
 
     public Timer start() {
         beat();
@@ -123,7 +123,13 @@ public final class Heartbeats {
         Directory directory = copy.latest();
         Fitness now = fitness.get();
         return new ToServer.Alive(
-                directory == null ? 0 : directory.cluster(), copy.version(), run, now.takesReplicas(), now.fitToLead());
+                directory == null ? 0 : directory.cluster(),
+                copy.version(),
+                run,
+                now.takesReplicas(),
+                now.fitToLead(),
+                now.takesProcesses(),
+                now.processes());
     }
 
     private void complain(String text) {

@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ToServer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,18 @@ public final class Liveness {
         return fitSinceMicros != null
                 && monotonicMicros.getAsLong() - fitSinceMicros >= PROVEN_MICROS
                 && isSteady(server);
+    }
+
+    /** Returns how many processes each gateway serves, of those that are up and ready for more. */
+    public Map<Integer, Integer> processesByGateway() {
+        Map<Integer, Integer> counts = new TreeMap<>();
+        for (int server : byServer.keySet()) {
+            Heard heard = ifUp(server);
+            if (heard != null && heard.heartbeat().takesProcesses()) {
+                counts.put(server, heard.heartbeat().processes());
+            }
+        }
+        return counts;
     }
 
     /** Returns the number of the server's present run, or 0 if it is down. */

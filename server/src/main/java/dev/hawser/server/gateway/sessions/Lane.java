@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
@@ -45,6 +46,7 @@ public final class Lane {
     private final Map<Long, Connection> connections = new LinkedHashMap<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final AtomicLong sessionNumbers;
+    private final Referrals referrals;
     private final Closing closing = new Closing(TICK_MICROS);
 
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
@@ -57,13 +59,15 @@ public final class Lane {
             Authenticator authenticator,
             Hub hub,
             Reception reception,
-            AtomicLong sessionNumbers) {}
+            AtomicLong sessionNumbers,
+            AtomicInteger undecidedReferrals) {}
 
     /** Makes a lane. This alone may be done on any thread. */
     public Lane(int number, Loop loop, Shared shared) {
         this.loop = loop;
         this.leaders = shared.leaders;
         this.sessionNumbers = shared.sessionNumbers;
+        this.referrals = new Referrals(loop, shared.undecidedReferrals);
         this.courier = new Courier(shared.mesh, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, leaders, shared.hub);
         var counts = new Counts();
@@ -103,6 +107,18 @@ public final class Lane {
                 sessionNumbers.incrementAndGet(), services, link, closed -> connections.remove(closed.number()));
         connections.put(connection.number(), connection);
         return connection;
+    }
+
+    /** Refers processes to other gateways, until so many of the whole gateway's have yet to move or to say that they stay. */
+    public void refer(List<String> gateways, int atOnce) {
+        List<Session> answering = new ArrayList<>();
+        for (Connection connection : connections.values()) {
+            Session session = connection.session();
+            if (session != null && !connection.isSilent()) {
+                answering.add(session);
+            }
+        }
+        referrals.refer(answering, gateways, atOnce);
     }
 
     /** Returns what completes once the gateway is draining and this lane has no session left. */
@@ -151,6 +167,7 @@ public final class Lane {
         services.turns().tick();
         services.resolver().tick();
         services.origins().tick();
+        referrals.tick();
         boolean inTouch = services.routes().hub().isInTouch();
         for (Connection connection : List.copyOf(connections.values())) {
             connection.tick(TICK_MICROS);

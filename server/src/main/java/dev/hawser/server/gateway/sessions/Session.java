@@ -41,6 +41,8 @@ final class Session implements Caller {
     private boolean renewing;
     private @Nullable String nextToken;
     private boolean hasNotice;
+    private long referredAtMicros = Long.MIN_VALUE;
+    private boolean considersReferral;
     private boolean leaving;
     private boolean closed;
 
@@ -71,6 +73,7 @@ final class Session implements Caller {
         this.operators = hello.operator();
         this.requests =
                 new Requests(services, this, frames, origins, operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
+        services.reception().countProcesses(isOrdinary() ? 1 : 0);
     }
 
     /** Takes a message that came in so many bytes. */
@@ -91,6 +94,8 @@ final class Session implements Caller {
         } else if (message instanceof ToGateway.Leave) {
             ByteReader.require(hasNotice, "only a gateway that is closing can be left");
             leave();
+        } else if (message instanceof ToGateway.Stay) {
+            considersReferral = false;
         } else if (message instanceof ToGateway.Close close) {
             frames.closeShare(close.share());
         } else if (message instanceof ToGateway.Renew renew) {
@@ -157,6 +162,28 @@ final class Session implements Caller {
         return true;
     }
 
+    boolean mayBeReferred() {
+        return isOrdinary() && !hasNotice;
+    }
+
+    void referTo(List<String> gateways) {
+        referredAtMicros = services.routes().loop().nowMicros();
+        considersReferral = true;
+        send(new ToProcess.Referral(gateways));
+    }
+
+    long referredAtMicros() {
+        return referredAtMicros;
+    }
+
+    boolean mayYetMove() {
+        return considersReferral && !closed;
+    }
+
+    private boolean isOrdinary() {
+        return !shortcut && !operators;
+    }
+
     void leave() {
         leaving = true;
     }
@@ -185,6 +212,7 @@ final class Session implements Caller {
 
     void close() {
         closed = true;
+        services.reception().countProcesses(isOrdinary() ? -1 : 0);
         frames.close();
         endTurns();
     }

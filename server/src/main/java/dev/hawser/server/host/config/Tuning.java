@@ -30,6 +30,8 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
             settings.reject("retention.unheard-outcomes-seconds", "must be at least 'retention.outcomes-seconds'");
         }
         int beatMillis = settings.number("gateway.beat-millis", 1, 1_000, (int) (gateway.beatMicros() / 1_000));
+        int unevenSeconds = settings.number("gateway.even-out-after-seconds", 0, MAX_RETENTION_SECONDS, (int)
+                TimeUnit.MICROSECONDS.toSeconds(gateway.unevenMicros()));
         return new Tuning(
                 new StoreSettings(
                         outcomesMicros,
@@ -41,6 +43,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
                         .withTailBudget(Runtime.getRuntime().maxMemory() / HEAP_PER_TAIL_BYTE)
+                        .withUneven(unevenSeconds == 0 ? Long.MAX_VALUE : Micros.ofSeconds(unevenSeconds))
                         .withRetentions(deletesMicros, gateway.idleShareMicros())
                         .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));
     }
