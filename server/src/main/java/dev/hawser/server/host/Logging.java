@@ -13,7 +13,10 @@ public final class Logging {
     /** Logs Hawser at the level, and libraries only when something is wrong, unless debugging.  */
     public static void configure(String level) {
         boolean debugging = level.equals("debug") || level.equals("trace");
-        setDefault("defaultLogLevel", "warn");
+        System.getProperties().putIfAbsent("slf4j.provider", MutingLogProvider.class.getName());
+// SLF4J would announce that choice at every start.
+System.getProperties().putIfAbsent("slf4j.internal.verbosity", "WARN");
+setDefault("defaultLogLevel", "warn");
         System.setProperty(PREFIX + "log.dev.hawser", level);
         // MicroRaft warns of every election and missed heartbeat, which are routine.
         System.setProperty(PREFIX + "log.io.microraft", debugging ? "info" : "error");
@@ -22,25 +25,6 @@ public final class Logging {
         setDefault("showDateTime", "true");
         setDefault("dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         setDefault("showShortLogName", "true");
-    }
-
-    /** Drops what this thread logs during the task. The provider has no filters, but writes to whatever is standard error. */
-    static void silently(Callable<?> task) throws Exception {
-        Thread silent = Thread.currentThread();
-        PrintStream real = System.err;
-        System.setErr(new PrintStream(real, true, Charset.defaultCharset()) {
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                if (!Thread.currentThread().equals(silent)) {
-                    super.write(bytes, offset, length);
-                }
-            }
-        });
-        try {
-            task.call();
-        } finally {
-            System.setErr(real);
-        }
     }
 
     private static void setDefault(String name, String value) {

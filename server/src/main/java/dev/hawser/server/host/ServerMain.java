@@ -71,7 +71,7 @@ public final class ServerMain {
         var thread = new Thread(
                 () -> {
                     try {
-                        Logging.silently(WarmUp::run);
+                        MutingLogProvider.muted(WarmUp::run);
                     } catch (Exception | AssertionError harmless) {
                         log.warn("The warm-up failed, so this server's first commits will be slow", harmless);
                     }

@@ -116,7 +116,7 @@ class AccessTest {
         scene.runMillis(4_000);
         clerk.say(new Renew(token(CLERK, WRITE_YARD, READ_BERTH)));
         scene.runMillis(4_900);
-        assertThat(clerk.closed).isFalse();
+        assertThat(clerk.isClosed()).isFalse();
         scene.runMillis(200);
         assertThat(clerk.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
     }
@@ -142,7 +142,7 @@ class AccessTest {
         assertThat(shortcut.takeOne(ToProcess.Refused.class).problem().code()).isEqualTo(Code.FORBIDDEN);
 
         scene.runMillis(4_900);
-        assertThat(shortcut.closed).isFalse();
+        assertThat(shortcut.isClosed()).isFalse();
         scene.runMillis(200);
         assertThat(shortcut.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
     }

@@ -31,7 +31,7 @@ class CutOffGatewayTest {
             scene.runMillis(100);
         }
 
-        assertThat(process.closed).isTrue();
+        assertThat(process.isClosed()).isTrue();
         assertThat(process.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
     }
 
@@ -49,7 +49,7 @@ class CutOffGatewayTest {
         scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound));
         scene.runMillis(700);
 
-        assertThat(process.closed).isTrue();
+        assertThat(process.isClosed()).isTrue();
     }
 
     @ParameterizedTest
@@ -59,7 +59,7 @@ class CutOffGatewayTest {
         scene.runMillis(gapMillis);
         scene.first.hearing = false;
 
-        for (int tenth = 0; tenth < 17 && !process.closed; tenth++) {
+        for (int tenth = 0; tenth < 17 && !process.isClosed(); tenth++) {
             scene.submit(process, scene.berth);
             process.probe();
             scene.runMillis(100);

@@ -37,16 +37,16 @@ class LimitsTest {
         scene.identities.put("modest", new Identity("modest", 2, Identity.FOREVER, List.of()));
         List<ScriptedProcess> taken =
                 IntStream.range(0, 5).mapToObj(i -> scene.processAs("greedy")).toList();
-        assertThat(taken).noneMatch(session -> session.closed);
+        assertThat(taken).noneMatch(ScriptedProcess::isClosed);
 
         assertThat(scene.processAs("greedy").goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
-        assertThat(scene.processAs("modest").closed).isFalse();
+        assertThat(scene.processAs("modest").isClosed()).isFalse();
         taken.get(0).disconnect();
         assertThat(scene.processAs("greedy").goodbye())
                 .as("the last quarter begins at six sessions, whoever has them")
                 .isEqualTo(Code.TRY_ELSEWHERE);
         taken.get(1).disconnect();
-        assertThat(scene.processAs("greedy").closed).isFalse();
+        assertThat(scene.processAs("greedy").isClosed()).isFalse();
     }
 
     @Test
@@ -56,7 +56,7 @@ class LimitsTest {
                         "user " + owner, new Identity("user", owner, Identity.FOREVER, List.of())));
         IntStream.range(0, 8).forEach(i -> scene.processAs("user " + (1 + i % 2)));
 
-        assertThat(scene.processAs("user 3").closed).isFalse();
+        assertThat(scene.processAs("user 3").isClosed()).isFalse();
     }
 
     @Test
@@ -97,10 +97,10 @@ class LimitsTest {
         process.say(new ToGateway.Submit(new Attempt(scene.newId(0), 1, 0, Scene.START, 0, List.of(part))));
 
         scene.runMillis(180);
-        assertThat(process.reading).isFalse();
+        assertThat(process.isRead()).isFalse();
         scene.runMillis(120);
-        assertThat(process.reading).isTrue();
-        assertThat(process.closed).isFalse();
+        assertThat(process.isRead()).isTrue();
+        assertThat(process.isClosed()).isFalse();
     }
 
     @Test
@@ -127,7 +127,7 @@ class LimitsTest {
             process.sendPartOfAPacket();
             scene.runMillis(1_000);
         }
-        assertThat(process.closed).isFalse();
+        assertThat(process.isClosed()).isFalse();
     }
 
     @Test

@@ -21,13 +21,14 @@ import dev.hawser.server.directory.ShareEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import dev.hawser.server.host.local.LocalProcess;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The far end of a link. It sends what the test says, keeps what it hears, and applies frames to plain maps. */
-final class ScriptedProcess implements Link {
+final class ScriptedProcess extends LocalProcess {
     /** Every message that has come, with the packet that it came in. */
     final List<List<ToProcess>> packets = new ArrayList<>();
 
@@ -40,8 +41,7 @@ final class ScriptedProcess implements Link {
     byte[] largestPacket = new byte[0];
     long view;
     long provenProbe;
-    boolean closed;
-    boolean reading = true;
+    
     boolean appliesFrames = true;
     long bytesReceived;
 
@@ -51,7 +51,7 @@ final class ScriptedProcess implements Link {
     Runnable onFrame = () -> {};
 
     private final Scene scene;
-    private final Listener gateway;
+    
     private final List<ToProcess> unread = new ArrayList<>();
     private final Map<Integer, Map<Key, byte[]>> copies = new TreeMap<>();
     private final List<Section> staged = new ArrayList<>();
@@ -62,7 +62,7 @@ final class ScriptedProcess implements Link {
 
     ScriptedProcess(Scene scene) {
         this.scene = scene;
-        this.gateway = scene.gateway.accept(0, this);
+        connect(scene.gateway.accept(0, this));
         this.probing = scene.loop.every(Micros.ofMillis(250), () -> {
             if (welcomed) {
                 post(new ToGateway.Probe(++probes).encode());
@@ -78,14 +78,8 @@ final class ScriptedProcess implements Link {
         scene.settle();
     }
 
-    void post(byte[] packet) {
-        if (!closed && reading) {
-            gateway.onMessage(packet);
-        }
-    }
-
     void sendPartOfAPacket() {
-        gateway.onBytes();
+        gateway().onBytes();
     }
 
     long probe() {
@@ -120,13 +114,6 @@ final class ScriptedProcess implements Link {
         return next;
     }
 
-    void disconnect() {
-        if (!closed) {
-            close();
-            gateway.onClosed("gone");
-        }
-    }
-
     void congest() {
         congestedAtBytes = 0;
     }
@@ -134,8 +121,7 @@ final class ScriptedProcess implements Link {
     /** Ends the congestion, until so many more bytes have been sent. */
     void drain(long roomBytes) {
         congestedAtBytes = bytesReceived + roomBytes;
-        if (!closed) {
-            gateway.onDrained();
+        if (!isClosed()) { gateway().onDrained();
         }
     }
 
@@ -157,7 +143,7 @@ final class ScriptedProcess implements Link {
     }
 
     Problem.Code goodbye() {
-        assertThat(closed).as("closed").isTrue();
+        assertThat(isClosed()).as("closed").isTrue();
         return takeOne(ToProcess.Goodbye.class).problem().code();
     }
 
@@ -177,10 +163,10 @@ final class ScriptedProcess implements Link {
     public void send(byte[] packet) {
         bytesReceived += packet.length;
         largestPacket = packet.length > largestPacket.length ? packet : largestPacket;
-        List<ToProcess> messages = new ArrayList<>();
-        for (var in = new ByteReader(packet); in.hasMore(); ) {
-            messages.add(ToProcess.read(in));
-        }
+        super.send(packet);
+}
+
+@Override protected void hear(List<ToProcess> messages) {
         packets.add(messages);
         unread.addAll(messages);
         messages.forEach(this::hear);
@@ -226,14 +212,11 @@ final class ScriptedProcess implements Link {
         return bytesReceived >= congestedAtBytes;
     }
 
-    @Override
-    public void setReading(boolean reading) {
-        this.reading = reading;
-    }
+    
 
     @Override
     public void close() {
-        closed = true;
+        super.close();
         probing.cancel();
     }
 }

@@ -28,7 +28,7 @@ class SessionsTest {
                 .isEqualTo(Code.INVALID);
         assertThat(greet(new Hello(ToGateway.VERSION, 0, "", 0, List.of(77)))).isEqualTo(Code.NO_SUCH_SHARE);
         assertThat(greet(new ToGateway.Probe(1))).isEqualTo(Code.MALFORMED);
-        assertThat(scene.process().closed).isFalse();
+        assertThat(scene.process().isClosed()).isFalse();
     }
 
     @Test
@@ -38,7 +38,7 @@ class SessionsTest {
         scene.process();
         assertThat(scene.process().goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
         leaving.disconnect();
-        assertThat(scene.process().closed).isFalse();
+        assertThat(scene.process().isClosed()).isFalse();
     }
 
     @Test
@@ -56,11 +56,11 @@ class SessionsTest {
         ScriptedProcess lively = scene.process(scene.yard);
         paused.stopProbing();
         scene.runMillis(5_200);
-        assertThat(mute.closed).isTrue();
-        assertThat(paused.closed).isFalse();
+        assertThat(mute.isClosed()).isTrue();
+        assertThat(paused.isClosed()).isFalse();
         scene.runMillis(5_000);
-        assertThat(paused.closed).isTrue();
-        assertThat(lively.closed).isFalse();
+        assertThat(paused.isClosed()).isTrue();
+        assertThat(lively.isClosed()).isFalse();
     }
 
     @Test
@@ -68,7 +68,7 @@ class SessionsTest {
         ScriptedProcess process = scene.process(scene.yard);
         scene.loop.freezeMillis(30_000);
         scene.runMillis(500);
-        assertThat(process.closed).isFalse();
+        assertThat(process.isClosed()).isFalse();
         assertThat(process.take(Pulse.class))
                 .allMatch(pulse -> pulse.unavailable().isEmpty());
     }
@@ -82,18 +82,18 @@ class SessionsTest {
         }
         assertThat(deaf.bytesReceived).isLessThan(300_000);
         scene.runMillis(10_200);
-        assertThat(deaf.closed).isTrue();
+        assertThat(deaf.isClosed()).isTrue();
     }
 
     @Test
     void readingResumesWhenTheLinkDrains() {
         ScriptedProcess slow = scene.process(scene.yard);
         slow.congest();
-        while (slow.reading) {
+        while (slow.isRead()) {
             slow.probe();
         }
         slow.drain();
-        assertThat(slow.reading).isTrue();
+        assertThat(slow.isRead()).isTrue();
     }
 
     @Test
@@ -127,7 +127,7 @@ class SessionsTest {
         scene.first.prepare(scene.yard);
         scene.second.prepare(scene.berth);
         scene.runMillis(2_500);
-        assertThat(process.closed).isFalse();
+        assertThat(process.isClosed()).isFalse();
     }
 
     @Test

@@ -34,6 +34,7 @@ import dev.hawser.simulation.world.Weather;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import dev.hawser.server.host.local.BareWorld;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -107,7 +108,7 @@ final class Site {
 
     void start(int id) {
         SimulatedProcess process = newProcess(host(id));
-        var world = new SiteWorld(process, meshes.join(id, process), disk(id).mount(process));
+        var world = new BareWorld(name -> process.newLoop(name, 100), meshes.join(id, process), disk(id).mount(process), new Usage(1, 2));
         ServerSettings settings = ServerSettings.of(Objects.requireNonNull(members.get(id)), List.of(1, 2, 3))
                 .withReplication(ReplicationSettings.tiny());
         try {
@@ -252,21 +253,4 @@ final class Site {
         return "server-" + id;
     }
 
-    private record SiteWorld(SimulatedProcess process, Mesh mesh, Disk disk) implements World {
-        @Override
-        public Loop loop(String name) {
-            return process.newLoop(name, 100);
-        }
-
-        @Override
-        public void joinCluster(long cluster) {}
-
-        @Override
-        public void locate(int server, String address) {}
-
-        @Override
-        public Usage usage() {
-            return new Usage(1, 2);
-        }
-    }
 }

@@ -18,15 +18,16 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.Server;
 import dev.hawser.server.gateway.access.Identity;
 import java.util.List;
+import dev.hawser.server.host.local.LocalProcess;
 
-/** Just enough of a client to keep a gateway busy. It is also the gateway's end of its link. */
-final class ToyProcess implements Link {
+/** Just enough of a client to keep a gateway busy.  */
+final class ToyProcess extends LocalProcess {
     private static final Key HOT = Key.of("hot");
     private static final long LEASE_MICROS = Micros.ofMillis(50);
 
     private final Loop loop;
     private final long origin;
-    private final Link.Listener gateway;
+    
     private List<Integer> shares = List.of();
     private long view;
     private long birth;
@@ -35,7 +36,7 @@ final class ToyProcess implements Link {
     ToyProcess(Loop loop, Server server, long origin) {
         this.loop = loop;
         this.origin = origin;
-        gateway = server.accept(0, this);
+        connect(server.accept(0, this));
         say(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()));
     }
 
@@ -46,8 +47,8 @@ final class ToyProcess implements Link {
         shares = earlier.shares;
         view = earlier.view;
         birth = earlier.birth;
-        earlier.gateway.onClosed("it has moved");
-        gateway = server.accept(0, this);
+        earlier.disconnect();
+        connect(server.accept(0, this));
         say(new ToGateway.Hello(ToGateway.VERSION, 0, "", view, shares));
     }
 
@@ -83,13 +84,11 @@ final class ToyProcess implements Link {
     }
 
     private void say(Message message) {
-        gateway.onMessage(message.encode());
+        post(message.encode());
     }
 
     @Override
-    public void send(byte[] bytes) {
-        for (var in = new ByteReader(bytes); in.hasMore(); ) {
-            ToProcess message = ToProcess.read(in);
+    protected void hear(List<ToProcess> messages) { for (ToProcess message : messages) {
             if (message instanceof ToProcess.Opened opened) {
                 shares = opened.shares().stream().sorted().toList();
             } else if (message instanceof ToProcess.FrameEnd end) {
@@ -102,14 +101,4 @@ final class ToyProcess implements Link {
         }
     }
 
-    @Override
-    public boolean isCongested() {
-        return false;
-    }
-
-    @Override
-    public void setReading(boolean reading) {}
-
-    @Override
-    public void close() {}
 }

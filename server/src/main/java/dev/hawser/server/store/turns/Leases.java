@@ -21,37 +21,23 @@ final class Leases {
     /** One holder with a long body says nothing of the way. */
     private static final long SLOWEST_TURN_MICROS = Micros.ofMillis(200);
 
-    private final TreeSet<Ticket> running = new TreeSet<>(
-            Comparator.<Ticket>comparingLong(ticket -> ticket.endsAtMicros).thenComparing(ticket -> ticket.seniority));
+private final TurnTimers timers = new TurnTimers(Leases::nextMean);
 
-    private double usualTurnMicros;
+void start(Ticket ticket) {
+if (ticket.request.leaseMicros() > 0) { timers.start(ticket, ticket.request.leaseMicros() + slackMicros()); }
+}
 
-    void start(Ticket ticket) {
-        if (ticket.request.leaseMicros() > 0) {
-            ticket.endsAtMicros = ticket.grantedAtMicros + ticket.request.leaseMicros() + slackMicros();
-            running.add(ticket);
-        }
-    }
+void end(Ticket ticket, long nowMicros) { timers.stop(ticket, nowMicros); }
 
-    void end(Ticket ticket, long nowMicros) {
-        if (running.remove(ticket) && nowMicros < ticket.endsAtMicros) {
-            long heldMicros = Math.min(nowMicros - ticket.grantedAtMicros, SLOWEST_TURN_MICROS);
-            usualTurnMicros += SMOOTHING * (heldMicros - usualTurnMicros);
-        }
-    }
+/** Returns a time within which most turns are used. */
+long slackMicros() { return (long) (USUAL_TURNS * timers.usualMicros()); }
 
-    /** Returns a time within which most turns are used. */
-    long slackMicros() {
-        return (long) (USUAL_TURNS * usualTurnMicros);
-    }
+/** Returns a ticket whose lease has run out, or null. */
+@Nullable Ticket takeOverdue(long nowMicros) { return timers.takeOverdue(nowMicros); }
 
-    /** Returns a ticket whose lease has run out, or null. */
-    @Nullable
-    Ticket overdue(long nowMicros) {
-        return !running.isEmpty() && running.first().endsAtMicros <= nowMicros ? running.first() : null;
-    }
+boolean isEmpty() { return timers.isEmpty(); }
 
-    boolean isEmpty() {
-        return running.isEmpty();
-    }
+private static double nextMean(double meanMicros, long heldMicros, boolean inTime) {
+return inTime ? meanMicros + SMOOTHING * (Math.min(heldMicros, SLOWEST_TURN_MICROS) - meanMicros) : meanMicros;
+}
 }

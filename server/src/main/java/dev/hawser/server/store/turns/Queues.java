@@ -59,21 +59,6 @@ final class Queues {
         return nearestOlder(ticket, frontClaims, Claim.Mode::conflictsWith) != null;
     }
 
-    /** Returns the granted tickets that read what the given one writes. */
-    Set<Ticket> grantedReadersOf(Ticket writer) {
-        Set<Ticket> readers = new LinkedHashSet<>();
-        for (Claim claim : writer.claims()) {
-            if (claim.mode() != Claim.Mode.READ) {
-                grantedClaims.forEachOverlapping(claim, held -> {
-                    if (held.claim().mode() == Claim.Mode.READ) {
-                        readers.add(ticketOf(held));
-                    }
-                });
-            }
-        }
-        return readers;
-    }
-
     private void vacate(Ticket ticket) {
         allClaims.remove(ticket.claims(), ticket.seniority);
         moveTo(Ticket.Stage.LEFT, ticket);

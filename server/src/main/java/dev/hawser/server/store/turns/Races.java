@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import dev.hawser.kernel.wire.ToGateway;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -17,11 +18,8 @@ import java.util.function.Predicate;
 final class Races {
     private static final double MEDIANS_UNTIL_LATE = 1.5;
 
-    /**
-     * A lease is twice what its holder expects to need, and 10 ms to spare. Only the spare part is cut, so a slow body or a
-     * long link is never taken for a late one.
-     */
-    private static final long LEASE_CUT_MICROS = Micros.ofMillis(8);
+/** Only from the spare part of a lease, so a slow body or a long link is never taken for a late one. */
+private static final long LEASE_CUT_MICROS = ToGateway.AskTurn.SPARE_LEASE_MICROS * 4 / 5;
 
     private static final double MEDIAN_STEP = 1 + 1.0 / 16;
 
@@ -30,11 +28,8 @@ final class Races {
 
     private static final int MOST_TURNS_SAVED = 64 * TURNS_PER_RACE;
 
-    private final TreeSet<Ticket> watched = new TreeSet<>(
-            Comparator.<Ticket>comparingLong(ticket -> ticket.lateAtMicros).thenComparing(ticket -> ticket.seniority));
-
-    /** Of the turns that a queue has waited for, or 0 until there has been one. */
-    private double medianMicros;
+/** Of the turns that a queue waits for. */
+private final TurnTimers timers = new TurnTimers((medianMicros, heldMicros, inTime) -> nextMedian(medianMicros, heldMicros));
 
     private int turnsSaved;
 
@@ -43,25 +38,16 @@ final class Races {
         turnsSaved = Math.min(turnsSaved + 1, MOST_TURNS_SAVED);
         long leaseMicros = ticket.request.leaseMicros();
         if (leaseMicros > 0 && ticket.leadsQueue()) {
-            long usualMicros = medianMicros == 0 ? leaseMicros : (long) (MEDIANS_UNTIL_LATE * medianMicros);
-            ticket.lateAtMicros = ticket.grantedAtMicros + Math.max(usualMicros, leaseMicros - LEASE_CUT_MICROS);
-            watched.add(ticket);
+            double medianMicros = timers.usualMicros();
+long usualMicros = medianMicros == 0 ? leaseMicros : (long) (MEDIANS_UNTIL_LATE * medianMicros);
+            timers.start(ticket, Math.max(usualMicros, leaseMicros - LEASE_CUT_MICROS));
         }
     }
 
     /** Learns from a turn that has ended, whether or not it was raced. */
     void onEnded(Ticket ticket, long nowMicros) {
-        if (ticket.lateAtMicros == Ticket.NEVER) {
-            return;
-        }
-        watched.remove(ticket);
-        long heldMicros = Math.max(1, nowMicros - ticket.grantedAtMicros);
-        if (medianMicros == 0) {
-            medianMicros = heldMicros;
-        } else {
-            medianMicros = heldMicros > medianMicros ? medianMicros * MEDIAN_STEP : medianMicros / MEDIAN_STEP;
-        }
-    }
+timers.stop(ticket, nowMicros);
+}
 
     /**
      * Returns the granted tickets that are to be raced from now on.
@@ -71,14 +57,18 @@ final class Races {
      */
     List<Ticket> takeLate(long nowMicros, Predicate<Ticket> olderIsNext) {
         List<Ticket> late = new ArrayList<>(0);
-        while (turnsSaved >= TURNS_PER_RACE && !watched.isEmpty() && watched.first().lateAtMicros <= nowMicros) {
-            Ticket ticket = watched.first();
-            watched.remove(ticket);
+        while (turnsSaved >= TURNS_PER_RACE ) { Ticket ticket = timers.takeOverdue(nowMicros);
+if (ticket == null) { break; }
             if (ticket.stage == Ticket.Stage.GRANTED && !olderIsNext.test(ticket)) {
                 turnsSaved -= TURNS_PER_RACE;
                 late.add(ticket);
             }
         }
-        return late;
-    }
+        return late; }
+
+private static double nextMedian(double medianMicros, long heldMicros) {
+long atLeastOne = Math.max(1, heldMicros);
+if (medianMicros == 0) { return atLeastOne; }
+return atLeastOne > medianMicros ? medianMicros * MEDIAN_STEP : medianMicros / MEDIAN_STEP;
+}
 }

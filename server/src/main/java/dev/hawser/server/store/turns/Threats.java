@@ -8,6 +8,7 @@ import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.Obstacle;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,16 @@ final class Threats {
         return null;
     }
 
-    /** Finds the tickets at the front that an attempt on its way into the log could spoil. */
+    /** Finds the granted tickets that lose if the given one's attempt comes first. */
+Set<Ticket> grantedSpoiledBy(Ticket winner) {
+Set<Ticket> spoiled = new LinkedHashSet<>();
+for (Claim claim : winner.claims()) {
+queues.grantedClaims.forEachOverlapping(claim, held -> { if (spoils(claim, false, held.claim())) { spoiled.add(queues.ticketOf(held)); } });
+}
+return spoiled;
+}
+
+/** Finds the tickets at the front that an attempt on its way into the log could spoil. */
     Set<Seniority> threatenedAtFront() {
         Set<Seniority> threatened = new HashSet<>();
         for (Command.Validate admitted : admittedAttempts.get()) {

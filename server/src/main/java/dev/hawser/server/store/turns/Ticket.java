@@ -25,7 +25,7 @@ final class Ticket {
 
     private static final Comparator<Ticket> BY_SENIORITY = Comparator.comparing(ticket -> ticket.seniority);
 
-    static final long NEVER = Long.MAX_VALUE;
+    
 
     final ToGroup.QueueForTurn request;
     final Seniority seniority;
@@ -44,8 +44,7 @@ final class Ticket {
     Mailbox lane;
     long renewedAtMicros;
     long grantedAtMicros;
-    long lateAtMicros = NEVER;
-    long endsAtMicros;
+    
 
     Ticket(ToGroup.QueueForTurn request, Mailbox lane, long nowMicros) {
         this.request = request;

@@ -102,7 +102,7 @@ public final class Turns {
     /** Ends the turns whose leases have run out, and lets the next ones race those that are merely late. */
     public void endOverdue() {
         long now = host.nowMicros();
-        for (Ticket late = leases.overdue(now); late != null; late = leases.overdue(now)) {
+        for (Ticket late = leases.takeOverdue(now); late != null; late = leases.takeOverdue(now)) {
             leave(late.request.id(), Integer.MAX_VALUE);
         }
         races.takeLate(now, queues::hasOlderAtFront).forEach(queues::startRace);
@@ -116,7 +116,7 @@ public final class Turns {
         }
         if (ticket.stage == Ticket.Stage.RACING) {
             // It has won, so the queue need not wait for the attempt of the one that it raced.
-            queues.grantedReadersOf(ticket).forEach(queues::startRace);
+            threats.grantedSpoiledBy(ticket).forEach(queues::startRace);
         }
         leave(id, Integer.MAX_VALUE);
         for (Ticket next : ticket.behind) {

@@ -9,30 +9,9 @@ import dev.hawser.server.World;
 import dev.hawser.server.admin.Usage;
 import java.util.Map;
 
-/** One toy server's world. All its loops are the same one, and the receivers are those of the whole toy cluster. */
-record ToyWorld(int self, ManualLoop loop, Disk disk, Map<Mailbox, Mesh.Receiver> receivers) implements World, Mesh {
+/** One toy server's mesh. The receivers are those of the whole toy cluster. */
+record ToyMesh(int self, Loop loop, Map<Mailbox, Mesh.Receiver> receivers) implements Mesh {
     private static final long LATENCY_MICROS = 200;
-
-    @Override
-    public Loop loop(String name) {
-        return loop;
-    }
-
-    @Override
-    public Mesh mesh() {
-        return this;
-    }
-
-    @Override
-    public void joinCluster(long cluster) {}
-
-    @Override
-    public void locate(int server, String address) {}
-
-    @Override
-    public Usage usage() {
-        return new Usage(0, 0);
-    }
 
     @Override
     public void send(Mailbox to, byte[] message) {
