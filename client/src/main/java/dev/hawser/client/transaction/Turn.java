@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call that has lost asks the leaders for: which keys, and for how long. */
 final class Turn {
-    
+
     private static final long LONGEST_LEASE_MICROS = Micros.ofSeconds(30);
     private static final int MAX_DOUBLINGS = 9;
     private static final int MAX_LOSSES = 64;
@@ -84,7 +84,8 @@ final class Turn {
         held = false;
         // A lease matters only when its holder stalls, so it has slack; but all who queue behind then wait it out.
         // It allows a microsecond for ten bytes.
-        long neededMicros = ToGateway.AskTurn.SPARE_LEASE_MICROS + 2 * (call.runMicros + roundTripMicros) + attemptBytes / 10;
+        long neededMicros =
+                ToGateway.AskTurn.SPARE_LEASE_MICROS + 2 * (call.runMicros + roundTripMicros) + attemptBytes / 10;
         long leaseMicros = Math.min(neededMicros << Math.min(turnsLost, MAX_DOUBLINGS), LONGEST_LEASE_MICROS);
         return new ToGateway.AskTurn(
                 call.id, ++request, call.rank, leaseMicros, patienceMicros, call.options.label(), claims);

@@ -6,8 +6,8 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
-import java.util.List;
 import dev.hawser.kernel.runtime.Micros;
+import java.util.List;
 
 /** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
 public sealed interface ToGateway extends Message {
@@ -101,10 +101,10 @@ public sealed interface ToGateway extends Message {
      * @param patienceMicros how long it can wait behind others. If its turn has not come by then, it gets no answer
      */
     record AskTurn(
-            TxId id, int request, long rank, long leaseMicros, long patienceMicros, String label, List<Claim> claims) implements ToGateway {
-/** What a lease should have to spare, on top of twice what the process expects to need. A leader may race a holder within it. */
-public static final long SPARE_LEASE_MICROS = Micros.ofMillis(10);
-
+            TxId id, int request, long rank, long leaseMicros, long patienceMicros, String label, List<Claim> claims)
+            implements ToGateway {
+        /** What a lease should have to spare, on top of twice what the process expects to need. A leader may race a holder within it. */
+        public static final long SPARE_LEASE_MICROS = Micros.ofMillis(10);
 
         @Override
         public void write(ByteWriter out) {

@@ -1,7 +1,6 @@
 package dev.hawser.server.gateway;
 
 import dev.hawser.kernel.runtime.Micros;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,14 +59,14 @@ final class Balance {
         int own = processes.getOrDefault(self, 0);
         noteGaps(processes, own, nowMicros);
         // Each fuller gateway may be sending one too, and would together overfill the empty one.
-        long fuller = processes.keySet().stream()
-                .filter(server -> processes.get(server) > own || (processes.get(server) == own && server < self))
+        long fuller = processes.entrySet().stream()
+                .filter(other -> other.getValue() > own || (other.getValue() == own && other.getKey() < self))
                 .count();
-        List<Integer> emptier = unevenSinceMicros.keySet().stream()
-                .filter(server -> hasLasted(server, nowMicros))
-                .filter(server -> own - processes.get(server) - fuller > 1)
-                .sorted(Comparator.comparing(processes::get))
+        List<Map.Entry<Integer, Integer>> takers = processes.entrySet().stream()
+                .filter(other -> hasLasted(other.getKey(), nowMicros) && own - other.getValue() - fuller > 1)
+                .sorted(Map.Entry.comparingByValue())
                 .toList();
+        List<Integer> emptier = takers.stream().map(Map.Entry::getKey).toList();
         long total = processes.values().stream().mapToLong(Integer::longValue).sum();
         boolean refers = !emptier.isEmpty() && (long) own * processes.size() > total;
         if (refers && !referring) {
@@ -77,7 +76,7 @@ final class Balance {
         if (!refers) {
             return null;
         }
-        int narrowestGap = own - processes.get(emptier.get(emptier.size() - 1));
+        int narrowestGap = own - takers.get(takers.size() - 1).getValue();
         return new Advice(emptier, Math.max(1, Math.min(narrowestGap / (2 * processes.size()), MOST_AT_ONCE)));
     }
 

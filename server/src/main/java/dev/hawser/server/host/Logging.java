@@ -1,9 +1,5 @@
 package dev.hawser.server.host;
 
-import java.io.PrintStream;
-import java.nio.charset.Charset;
-import java.util.concurrent.Callable;
-
 /** Sets up the SLF4J provider that Hawser's own programs ship with. Must run before the first logger is made. */
 public final class Logging {
     private static final String PREFIX = "org.slf4j.simpleLogger.";
@@ -14,9 +10,9 @@ public final class Logging {
     public static void configure(String level) {
         boolean debugging = level.equals("debug") || level.equals("trace");
         System.getProperties().putIfAbsent("slf4j.provider", MutingLogProvider.class.getName());
-// SLF4J would announce that choice at every start.
-System.getProperties().putIfAbsent("slf4j.internal.verbosity", "WARN");
-setDefault("defaultLogLevel", "warn");
+        // SLF4J would announce that choice at every start.
+        System.getProperties().putIfAbsent("slf4j.internal.verbosity", "WARN");
+        setDefault("defaultLogLevel", "warn");
         System.setProperty(PREFIX + "log.dev.hawser", level);
         // MicroRaft warns of every election and missed heartbeat, which are routine.
         System.setProperty(PREFIX + "log.io.microraft", debugging ? "info" : "error");

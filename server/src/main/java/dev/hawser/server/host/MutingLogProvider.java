@@ -1,12 +1,11 @@
 package dev.hawser.server.host;
 
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-
 import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
+import org.slf4j.Logger;
 import org.slf4j.Marker;
 import org.slf4j.event.Level;
 import org.slf4j.helpers.LegacyAbstractLogger;
@@ -67,7 +66,12 @@ public final class MutingLogProvider implements SLF4JServiceProvider {
         }
 
         @Override
-        protected void handleNormalizedLoggingCall(Level level, @Nullable Marker marker, String pattern, Object @Nullable [] arguments, @Nullable Throwable cause) {
+        protected void handleNormalizedLoggingCall(
+                Level level,
+                @Nullable Marker marker,
+                String pattern,
+                Object @Nullable [] arguments,
+                @Nullable Throwable cause) {
             if (!MUTED.get()) {
                 real.atLevel(level).setCause(cause).log(pattern, arguments == null ? new Object[0] : arguments);
             }
@@ -78,14 +82,29 @@ public final class MutingLogProvider implements SLF4JServiceProvider {
             return null;
         }
 
-        @Override public boolean isTraceEnabled() { return real.isTraceEnabled(); }
+        @Override
+        public boolean isTraceEnabled() {
+            return real.isTraceEnabled();
+        }
 
-        @Override public boolean isDebugEnabled() { return real.isDebugEnabled(); }
+        @Override
+        public boolean isDebugEnabled() {
+            return real.isDebugEnabled();
+        }
 
-        @Override public boolean isInfoEnabled() { return real.isInfoEnabled(); }
+        @Override
+        public boolean isInfoEnabled() {
+            return real.isInfoEnabled();
+        }
 
-        @Override public boolean isWarnEnabled() { return real.isWarnEnabled(); }
+        @Override
+        public boolean isWarnEnabled() {
+            return real.isWarnEnabled();
+        }
 
-        @Override public boolean isErrorEnabled() { return real.isErrorEnabled(); }
+        @Override
+        public boolean isErrorEnabled() {
+            return real.isErrorEnabled();
+        }
     }
 }

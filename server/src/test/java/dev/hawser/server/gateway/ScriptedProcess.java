@@ -8,7 +8,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.LogEntry;
-import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
@@ -18,10 +17,10 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.kernel.wire.ToProcess.FramePart;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.host.local.LocalProcess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import dev.hawser.server.host.local.LocalProcess;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -41,7 +40,7 @@ final class ScriptedProcess extends LocalProcess {
     byte[] largestPacket = new byte[0];
     long view;
     long provenProbe;
-    
+
     boolean appliesFrames = true;
     long bytesReceived;
 
@@ -51,7 +50,7 @@ final class ScriptedProcess extends LocalProcess {
     Runnable onFrame = () -> {};
 
     private final Scene scene;
-    
+
     private final List<ToProcess> unread = new ArrayList<>();
     private final Map<Integer, Map<Key, byte[]>> copies = new TreeMap<>();
     private final List<Section> staged = new ArrayList<>();
@@ -121,7 +120,8 @@ final class ScriptedProcess extends LocalProcess {
     /** Ends the congestion, until so many more bytes have been sent. */
     void drain(long roomBytes) {
         congestedAtBytes = bytesReceived + roomBytes;
-        if (!isClosed()) { gateway().onDrained();
+        if (!isClosed()) {
+            gateway().onDrained();
         }
     }
 
@@ -164,9 +164,10 @@ final class ScriptedProcess extends LocalProcess {
         bytesReceived += packet.length;
         largestPacket = packet.length > largestPacket.length ? packet : largestPacket;
         super.send(packet);
-}
+    }
 
-@Override protected void hear(List<ToProcess> messages) {
+    @Override
+    protected void hear(List<ToProcess> messages) {
         packets.add(messages);
         unread.addAll(messages);
         messages.forEach(this::hear);
@@ -211,8 +212,6 @@ final class ScriptedProcess extends LocalProcess {
     public boolean isCongested() {
         return bytesReceived >= congestedAtBytes;
     }
-
-    
 
     @Override
     public void close() {

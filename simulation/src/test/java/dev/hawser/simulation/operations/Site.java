@@ -7,11 +7,8 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
-import dev.hawser.replication.world.Disk;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
-import dev.hawser.server.World;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
@@ -23,6 +20,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.host.local.BareWorld;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Meshes;
@@ -34,7 +32,6 @@ import dev.hawser.simulation.world.Weather;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import dev.hawser.server.host.local.BareWorld;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -108,7 +105,8 @@ final class Site {
 
     void start(int id) {
         SimulatedProcess process = newProcess(host(id));
-        var world = new BareWorld(name -> process.newLoop(name, 100), meshes.join(id, process), disk(id).mount(process), new Usage(1, 2));
+        var world = new BareWorld(
+                name -> process.newLoop(name, 100), meshes.join(id, process), disk(id).mount(process), new Usage(1, 2));
         ServerSettings settings = ServerSettings.of(Objects.requireNonNull(members.get(id)), List.of(1, 2, 3))
                 .withReplication(ReplicationSettings.tiny());
         try {
@@ -252,5 +250,4 @@ final class Site {
     private static String host(int id) {
         return "server-" + id;
     }
-
 }

@@ -1,17 +1,17 @@
 package dev.hawser.server.host.local;
 
-import java.util.ArrayList;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Link;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A process on its gateway's own thread. It is also the gateway's end of its link, so each calls the other directly. */
 public abstract class LocalProcess implements Link {
     private @Nullable Listener gateway;
-    
+
     private boolean reading = true;
     private boolean closed;
 

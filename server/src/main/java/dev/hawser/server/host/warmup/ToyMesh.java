@@ -1,12 +1,8 @@
 package dev.hawser.server.host.warmup;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.ManualLoop;
-import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
-import dev.hawser.server.World;
-import dev.hawser.server.admin.Usage;
 import java.util.Map;
 
 /** One toy server's mesh. The receivers are those of the whole toy cluster. */

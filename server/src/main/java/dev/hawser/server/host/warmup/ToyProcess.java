@@ -1,6 +1,5 @@
 package dev.hawser.server.host.warmup;
 
-import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
@@ -9,7 +8,6 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
@@ -17,8 +15,8 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.Server;
 import dev.hawser.server.gateway.access.Identity;
-import java.util.List;
 import dev.hawser.server.host.local.LocalProcess;
+import java.util.List;
 
 /** Just enough of a client to keep a gateway busy.  */
 final class ToyProcess extends LocalProcess {
@@ -27,7 +25,7 @@ final class ToyProcess extends LocalProcess {
 
     private final Loop loop;
     private final long origin;
-    
+
     private List<Integer> shares = List.of();
     private long view;
     private long birth;
@@ -88,7 +86,8 @@ final class ToyProcess extends LocalProcess {
     }
 
     @Override
-    protected void hear(List<ToProcess> messages) { for (ToProcess message : messages) {
+    protected void hear(List<ToProcess> messages) {
+        for (ToProcess message : messages) {
             if (message instanceof ToProcess.Opened opened) {
                 shares = opened.shares().stream().sorted().toList();
             } else if (message instanceof ToProcess.FrameEnd end) {
@@ -100,5 +99,4 @@ final class ToyProcess extends LocalProcess {
             }
         }
     }
-
 }

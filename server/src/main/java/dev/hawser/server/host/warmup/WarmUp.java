@@ -6,15 +6,15 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
+import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.host.local.BareWorld;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import dev.hawser.server.host.local.BareWorld;
-import dev.hawser.server.admin.Usage;
 import java.util.Map;
 
 /** Has a toy cluster commit, lose a server in good order, and commit again. It shares nothing with the real server. */
@@ -45,7 +45,8 @@ public final class WarmUp {
         }
         Map<Mailbox, Mesh.Receiver> receivers = new HashMap<>();
         for (Member member : members) {
-            var world = new BareWorld(name -> loop, new ToyMesh(member.id(), loop, receivers), new ToyDisk(), new Usage(0, 0));
+            var world = new BareWorld(
+                    name -> loop, new ToyMesh(member.id(), loop, receivers), new ToyDisk(), new Usage(0, 0));
             Server.found(world.disk(), new Founding(1, members, SERVERS, GROUPS));
             ServerSettings settings = ServerSettings.of(member, List.of()).withReplication(ReplicationSettings.tiny());
             servers.add(Server.start(settings, world, Authenticator.ALLOW_ALL));

@@ -1,8 +1,6 @@
 package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.runtime.Micros;
-import java.util.Comparator;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,23 +19,34 @@ final class Leases {
     /** One holder with a long body says nothing of the way. */
     private static final long SLOWEST_TURN_MICROS = Micros.ofMillis(200);
 
-private final TurnTimers timers = new TurnTimers(Leases::nextMean);
+    private final TurnTimers timers = new TurnTimers(Leases::nextMean);
 
-void start(Ticket ticket) {
-if (ticket.request.leaseMicros() > 0) { timers.start(ticket, ticket.request.leaseMicros() + slackMicros()); }
-}
+    void start(Ticket ticket) {
+        if (ticket.request.leaseMicros() > 0) {
+            timers.start(ticket, ticket.request.leaseMicros() + slackMicros());
+        }
+    }
 
-void end(Ticket ticket, long nowMicros) { timers.stop(ticket, nowMicros); }
+    void end(Ticket ticket, long nowMicros) {
+        timers.stop(ticket, nowMicros);
+    }
 
-/** Returns a time within which most turns are used. */
-long slackMicros() { return (long) (USUAL_TURNS * timers.usualMicros()); }
+    /** Returns a time within which most turns are used. */
+    long slackMicros() {
+        return (long) (USUAL_TURNS * timers.usualMicros());
+    }
 
-/** Returns a ticket whose lease has run out, or null. */
-@Nullable Ticket takeOverdue(long nowMicros) { return timers.takeOverdue(nowMicros); }
+    /** Returns a ticket whose lease has run out, or null. */
+    @Nullable
+    Ticket takeOverdue(long nowMicros) {
+        return timers.takeOverdue(nowMicros);
+    }
 
-boolean isEmpty() { return timers.isEmpty(); }
+    boolean isEmpty() {
+        return timers.isEmpty();
+    }
 
-private static double nextMean(double meanMicros, long heldMicros, boolean inTime) {
-return inTime ? meanMicros + SMOOTHING * (Math.min(heldMicros, SLOWEST_TURN_MICROS) - meanMicros) : meanMicros;
-}
+    private static double nextMean(double meanMicros, long heldMicros, boolean inTime) {
+        return inTime ? meanMicros + SMOOTHING * (Math.min(heldMicros, SLOWEST_TURN_MICROS) - meanMicros) : meanMicros;
+    }
 }

@@ -1,11 +1,8 @@
 package dev.hawser.server.store.turns;
 
-import dev.hawser.kernel.runtime.Micros;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import dev.hawser.kernel.wire.ToGateway;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -18,8 +15,8 @@ import java.util.function.Predicate;
 final class Races {
     private static final double MEDIANS_UNTIL_LATE = 1.5;
 
-/** Only from the spare part of a lease, so a slow body or a long link is never taken for a late one. */
-private static final long LEASE_CUT_MICROS = ToGateway.AskTurn.SPARE_LEASE_MICROS * 4 / 5;
+    /** Only from the spare part of a lease, so a slow body or a long link is never taken for a late one. */
+    private static final long LEASE_CUT_MICROS = ToGateway.AskTurn.SPARE_LEASE_MICROS * 4 / 5;
 
     private static final double MEDIAN_STEP = 1 + 1.0 / 16;
 
@@ -28,8 +25,9 @@ private static final long LEASE_CUT_MICROS = ToGateway.AskTurn.SPARE_LEASE_MICRO
 
     private static final int MOST_TURNS_SAVED = 64 * TURNS_PER_RACE;
 
-/** Of the turns that a queue waits for. */
-private final TurnTimers timers = new TurnTimers((medianMicros, heldMicros, inTime) -> nextMedian(medianMicros, heldMicros));
+    /** Of the turns that a queue waits for. */
+    private final TurnTimers timers =
+            new TurnTimers((medianMicros, heldMicros, inTime) -> nextMedian(medianMicros, heldMicros));
 
     private int turnsSaved;
 
@@ -39,15 +37,15 @@ private final TurnTimers timers = new TurnTimers((medianMicros, heldMicros, inTi
         long leaseMicros = ticket.request.leaseMicros();
         if (leaseMicros > 0 && ticket.leadsQueue()) {
             double medianMicros = timers.usualMicros();
-long usualMicros = medianMicros == 0 ? leaseMicros : (long) (MEDIANS_UNTIL_LATE * medianMicros);
+            long usualMicros = medianMicros == 0 ? leaseMicros : (long) (MEDIANS_UNTIL_LATE * medianMicros);
             timers.start(ticket, Math.max(usualMicros, leaseMicros - LEASE_CUT_MICROS));
         }
     }
 
     /** Learns from a turn that has ended, whether or not it was raced. */
     void onEnded(Ticket ticket, long nowMicros) {
-timers.stop(ticket, nowMicros);
-}
+        timers.stop(ticket, nowMicros);
+    }
 
     /**
      * Returns the granted tickets that are to be raced from now on.
@@ -57,18 +55,24 @@ timers.stop(ticket, nowMicros);
      */
     List<Ticket> takeLate(long nowMicros, Predicate<Ticket> olderIsNext) {
         List<Ticket> late = new ArrayList<>(0);
-        while (turnsSaved >= TURNS_PER_RACE ) { Ticket ticket = timers.takeOverdue(nowMicros);
-if (ticket == null) { break; }
+        while (turnsSaved >= TURNS_PER_RACE) {
+            Ticket ticket = timers.takeOverdue(nowMicros);
+            if (ticket == null) {
+                break;
+            }
             if (ticket.stage == Ticket.Stage.GRANTED && !olderIsNext.test(ticket)) {
                 turnsSaved -= TURNS_PER_RACE;
                 late.add(ticket);
             }
         }
-        return late; }
+        return late;
+    }
 
-private static double nextMedian(double medianMicros, long heldMicros) {
-long atLeastOne = Math.max(1, heldMicros);
-if (medianMicros == 0) { return atLeastOne; }
-return atLeastOne > medianMicros ? medianMicros * MEDIAN_STEP : medianMicros / MEDIAN_STEP;
-}
+    private static double nextMedian(double medianMicros, long heldMicros) {
+        long atLeastOne = Math.max(1, heldMicros);
+        if (medianMicros == 0) {
+            return atLeastOne;
+        }
+        return atLeastOne > medianMicros ? medianMicros * MEDIAN_STEP : medianMicros / MEDIAN_STEP;
+    }
 }

@@ -64,15 +64,19 @@ final class Threats {
     }
 
     /** Finds the granted tickets that lose if the given one's attempt comes first. */
-Set<Ticket> grantedSpoiledBy(Ticket winner) {
-Set<Ticket> spoiled = new LinkedHashSet<>();
-for (Claim claim : winner.claims()) {
-queues.grantedClaims.forEachOverlapping(claim, held -> { if (spoils(claim, false, held.claim())) { spoiled.add(queues.ticketOf(held)); } });
-}
-return spoiled;
-}
+    Set<Ticket> grantedSpoiledBy(Ticket winner) {
+        Set<Ticket> spoiled = new LinkedHashSet<>();
+        for (Claim claim : winner.claims()) {
+            queues.grantedClaims.forEachOverlapping(claim, held -> {
+                if (spoils(claim, false, held.claim())) {
+                    spoiled.add(queues.ticketOf(held));
+                }
+            });
+        }
+        return spoiled;
+    }
 
-/** Finds the tickets at the front that an attempt on its way into the log could spoil. */
+    /** Finds the tickets at the front that an attempt on its way into the log could spoil. */
     Set<Seniority> threatenedAtFront() {
         Set<Seniority> threatened = new HashSet<>();
         for (Command.Validate admitted : admittedAttempts.get()) {

@@ -25,8 +25,6 @@ final class Ticket {
 
     private static final Comparator<Ticket> BY_SENIORITY = Comparator.comparing(ticket -> ticket.seniority);
 
-    
-
     final ToGroup.QueueForTurn request;
     final Seniority seniority;
 
@@ -44,7 +42,6 @@ final class Ticket {
     Mailbox lane;
     long renewedAtMicros;
     long grantedAtMicros;
-    
 
     Ticket(ToGroup.QueueForTurn request, Mailbox lane, long nowMicros) {
         this.request = request;

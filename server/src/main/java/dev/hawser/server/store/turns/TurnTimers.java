@@ -3,9 +3,9 @@ package dev.hawser.server.store.turns;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Times granted turns: it tells which have outlasted what each was allowed, and learns how long a turn usually takes. */
 final class TurnTimers {
@@ -18,7 +18,8 @@ final class TurnTimers {
 
     private final Estimator estimator;
     private final Map<Seniority, Due> timed = new HashMap<>();
-    private final TreeSet<Due> running = new TreeSet<>(Comparator.comparingLong(Due::atMicros).thenComparing(due -> due.ticket.seniority));
+    private final TreeSet<Due> running =
+            new TreeSet<>(Comparator.comparingLong(Due::atMicros).thenComparing(due -> due.ticket.seniority));
     private double usualMicros;
 
     TurnTimers(Estimator estimator) {
