@@ -15,6 +15,9 @@ import java.util.stream.Collectors;
 
 /** Follows one watcher's calls. */
 final class Watchers {
+    /** Half of the time for which a commit must be undecided before it is parked. Only then can it be late. */
+    private static final long PARKED_MICROS = 1_000_000;
+
     private final History history;
     private final Model model;
     private final Verdict verdict;
@@ -122,11 +125,15 @@ final class Watchers {
         return follows;
     }
 
-    /** Every snapshot that the process took between the commit's two times must have had it in doubt. */
+    /**
+     * Every snapshot that the process took between the commit's two times must have had it in doubt. There may have been none,
+     * so it must also have been under way for long enough to be parked.
+     */
     private boolean isRightlyLate(Event.Told commit, Work work) {
         return commit.late()
                 && commit.time() == work.time()
                 && commit.visibleFrom() > commit.time()
+                && commit.visibleFrom() - work.lastRun().snapshotTime() > PARKED_MICROS
                 && snapshots.subMap(commit.time(), commit.visibleFrom()).values().stream()
                         .allMatch(view -> doubts(view, work));
     }

@@ -24,7 +24,8 @@ class DoctoredRecordTest {
     private static final Step TAKE_C0 = step(Verb.DELETE, "s0", "");
     private static final Step NOTE = step(Verb.PUT, "note", "seen@b");
     private static final Event.Told ON_TIME = new Event.Told("a", 20, 20, false);
-    private static final Event.Told LATE = new Event.Told("a", 20, 30, true);
+    private static final long SETTLED = 2_000_030;
+    private static final Event.Told LATE = new Event.Told("a", 20, SETTLED, true);
 
     @ParameterizedTest
     @EnumSource
@@ -70,8 +71,20 @@ class DoctoredRecordTest {
     }
 
     @Test
+    void aCommitThatWasTooQuickToBeParkedMayNotBeLateEvenIfNobodyLookedMeanwhile() {
+        Story story = taken().add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
+                .add(new Event.Delivered(
+                        view(Occasion.WATCHED, 9, 0, 30),
+                        false,
+                        List.of(new Event.Told("a", 20, 30, true)),
+                        Set.of("0/s0")));
+
+        assertThat(story.judge().broken()).containsExactly(Promise.LATE_COMMITS);
+    }
+
+    @Test
     void aLateCommitMayPassNeitherAsANewOneNorAsOneThatWasVisibleAllAlong() {
-        assertThat(toldAfterADoubt(new Event.Told("a", 30, 30, false), Set.of(0))
+        assertThat(toldAfterADoubt(new Event.Told("a", SETTLED, SETTLED, false), Set.of(0))
                         .judge()
                         .broken())
                 .containsExactly(Promise.WATCHED_COMMITS, Promise.LATE_COMMITS);
@@ -133,13 +146,13 @@ class DoctoredRecordTest {
         return new Story().commit("a", 3, 10, 20, READ_C0, TAKE_C0);
     }
 
-    /** The watcher is called at time 25, when it has not heard of the commit at 20, and is told of that at 30. */
+    /** The watcher is called at time 25, when it has not heard of the commit at 20, and is told of that 2 s later. */
     private static Story toldAfterADoubt(Event.Told told, Set<Integer> doubted) {
         var meanwhile = new Event.Viewed(
                 Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), doubted, List.of());
         return taken().add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
                 .add(new Event.Delivered(meanwhile, false, List.of(), Set.of()))
-                .add(new Event.Delivered(view(Occasion.WATCHED, 9, 0, 30), false, List.of(told), Set.of("0/s0")));
+                .add(new Event.Delivered(view(Occasion.WATCHED, 9, 0, SETTLED), false, List.of(told), Set.of("0/s0")));
     }
 
     /** The id x commits at time 20. Its use a signs in shares 0 and 1 and hears nothing, and its use b signs in share 2. */
@@ -203,7 +216,7 @@ class DoctoredRecordTest {
                         doctored
                                 ? List.of(receipt(0, "a"), receipt(1, "a"), receipt(2, "b"))
                                 : List.of(receipt(0, "a"), receipt(1, "a")));
-            case LATE_COMMITS -> toldAfterADoubt(new Event.Told("a", 20, 30, !doctored), Set.of(0));
+            case LATE_COMMITS -> toldAfterADoubt(new Event.Told("a", 20, SETTLED, !doctored), Set.of(0));
             case ZONE_FAILOVER -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.ONE_ZONE_LOST, 2, 5);
             case CALM -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.FAULTS_KNOWN, 2, 5);
             case BYPASS -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.PATH_BROKEN, 2, 5);

@@ -8,7 +8,9 @@ import dev.hawser.Resolution;
 import dev.hawser.SharedCounter;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.Vote;
 import dev.hawser.simulation.cluster.Forgery;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -122,11 +124,15 @@ class ReusedIdTest {
     void twoTransactionsOfOneIdDoNotWaitForEachOtherForEver() {
         // Later, the open would wait for the first transaction to be decided.
         Forgery forgery = story.await(second.prepareForgery(story.shares));
+        List<Vote> strayVotes = yesesOf("share2");
         Runnable mend = loseBallotsExceptFrom("share2");
         count(first, "share0", "share1");
         story.passMillis(50);
         forgery.submit(id, "count");
         story.passMillis(500);
+        assertThat(strayVotes)
+                .as("votes that the undecided first gets from outside its groups")
+                .isNotEmpty();
 
         mend.run();
         story.passMillis(5_000);
@@ -140,6 +146,22 @@ class ReusedIdTest {
                         Outcome.Refused.class,
                         refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.INVALID));
         story.passMillis(500);
+    }
+
+    /** Notes from now on the yeses that the share's group sends to others. */
+    private List<Vote> yesesOf(String share) {
+        List<Vote> yeses = new ArrayList<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            for (Message message : Wiretap.unpack(to, parcel)) {
+                if (message instanceof ToGroup.Ballot ballot
+                        && ballot.group() == story.stage.groupOf(share)
+                        && ballot.vote() instanceof Vote.Yes) {
+                    yeses.add(ballot.vote());
+                }
+            }
+            return true;
+        });
+        return yeses;
     }
 
     private Runnable loseBallotsExceptFrom(String share) {
