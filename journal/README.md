@@ -21,6 +21,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
 | [turns](turns.md) | What happens to a transaction that loses, and how fast can one object change hands? |
 | [passing-turns](passing-turns.md) | Why would a backlog on neighbouring keys not drain? |
+| [kept-places](kept-places.md) | Who is served when a round of the queue outlasts the deadline? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
@@ -30,6 +31,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [slow-spells](slow-spells.md) | How is a cluster that is slow for a moment told from one that is overloaded? |
 | [piles-of-unknowns](piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? |
 | [handing-over](handing-over.md) | Why did a planned restart stall commits for as long as a crash? |
+| [even-gateways](even-gateways.md) | How do processes get back to a gateway that was restarted? |
 | [twins](twins.md) | How is a second server with one id told from a restart? |
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |

@@ -49,6 +49,8 @@ A watcher must now be told a commit's own time. If the commit is late, each snap
 owed to a watcher only while there is such a doubt. The first trial, with two losses of a majority, kept that rule on 0 late commits: its watchers had all six shares open, and so shared in every outage.
 With a watcher of one or two shares in each process, the next had 7. They are still rare, 0 to 10 in a run, so this row rests on few cases.
 
+A second reader found one thing lost in that change. With no snapshot between its two times, any commit could pass as late, however quick. The old demand that it was under way for over a second is back, beside the new ones.
+
 ## Telling the uses of one id apart
 
 `resolve` and watchers speak of ids, and the replay needs to know *which* use committed when none of them heard an answer. So each run of a body leaves receipts under its own stamp. Receipts
@@ -63,7 +65,7 @@ The guarded update's object was never stocked, so its guard always failed, and t
 ## Starved writers: slower turns, or a slower machine?
 
 Seed 301 left 174 of 400 writers without a commit, just after a change to racing turns, where seed 202 had given each 4 to 7. Bodies ran as often for each commit as before, but the header changed hands a third as often.
-So we ran only the storm, on `074e27b` and `64e6ed9` side by side on five cores each: 1,343 and 1,384 commits, and nobody starved. It was the machine, and the limit is now documented.
+So we ran only the storm, on `074e27b` and `64e6ed9` side by side on five cores each: 1,343 and 1,384 commits, and nobody starved. The slowness was the machine's. That the same writers lost each time was ours, and is [mended](kept-places.md).
 
 ## The runs with the stricter rules
 

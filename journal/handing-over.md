@@ -50,7 +50,7 @@ While processes move on saturated cores, the p95 is 300 to 500 ms for a second o
 A restarted server that takes its leads back on saturated cores can still be too slow for a few seconds: one of [the drill's](operator-drill.md#the-third-drill) rolling restarts had 147 transactions refused.
 Such [a spell](slow-spells.md) now costs only time, if it is over in 5 s.
 
-The TypeScript client leaves as before, without preparing its next gateway. Processes do not return to a restarted gateway by themselves, so after a rolling restart the last one has few. None of this has been measured across machines.
+The TypeScript client leaves as before, without preparing its next gateway. Processes did not return to a restarted gateway until [later](even-gateways.md). None of this has been measured across machines.
 
 ## Losing a leader, for comparison
 

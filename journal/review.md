@@ -88,6 +88,9 @@ Not bounded: the time of one pass over a very long list. Range reads were not ei
 | `EndlessDeletesTest` | Its first two versions were not kept. As it stands, a disk that never shrinks would gain 200 MB against a slack of 80 |
 | The audit's `Watchers` took a commit for parked only if it was told over a second late | The old one was wrong: a group that votes on its return makes the gap as small as a microsecond. A smaller gap now passes only if the commit was sent over a second before, and a view showed a doubt meanwhile in a share that it writes. The record does not say whose doubt that was |
 | `NeighbouringTurnsTest`'s bound on the wait | True, but it caught none of five planted faults. It now checks the order of grants too ([passing-turns](passing-turns.md#what-shows-that-nobody-starves)) |
+| `ReusedIdTest`'s two forged attempts, after their session was made to open its shares first | As strict: each fails with its half of bug 1 put back. The second had once stopped meeting the undecided attempt unnoticed, so it now demands the stray vote |
+| The drill's load after a restore | As strict again: 17 s of load, and the same verdict. Read, not run |
+| The audit's rules for late commits, shared ids, broken paths, zones and the time between faults | Stricter, but for [one lost demand](audit.md#late-commits-exactly), which is back. The one new excuse, a refused id, holds only for a use that had a rival |
 
 ## What a read of the rest found
 
