@@ -14,6 +14,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Views** | |
 | [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
 | [closed-times](closed-times.md) | Who must wait for an undecided commit? |
+| [pledges](pledges.md) | How can a leader close time without logging it? |
 | [client-views](client-views.md) | Which structure lets a process apply frames and keep old snapshots cheaply? Should values leave the heap? |
 | [cost-of-a-commit](cost-of-a-commit.md) | Where do a commit's microseconds go, and which of them could be saved? |
 | [waves](waves.md) | Where do a busy commit's milliseconds go, and why do cheaper replicas not shorten them? |
@@ -34,6 +35,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [even-gateways](even-gateways.md) | How do processes get back to a gateway that was restarted? |
 | [twins](twins.md) | How is a second server with one id told from a restart? |
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
+| [lone-commit](lone-commit.md) | Where does the time of a single commit go? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
 | [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
 | [racing-turns](racing-turns.md) | Why does a slower machine cost the hot header seconds, and what can a leader do about a late holder? |

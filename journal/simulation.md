@@ -100,6 +100,8 @@ in later runs, with a closed time for each share.
 | 32. An open does not say how far a shortcut has got | 221 | the client's own invariant | not run |
 | 33. A catch-up is applied below the view | 365 | model: replay differs | not run |
 | 34. `Latest` trusts the closed times, which pass an attempt once its time is known | | understated age; also `LatestTimesTest` | 498 |
+| 35. A new leader ignores what the last may have [pledged](pledges.md) | | only `PledgesTest` catches it | **none in 1,000** |
+| 36. A pledge passes a batch in flight | | the hub's own invariant | 1 |
 
 ### What the survivors taught
 

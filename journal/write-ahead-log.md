@@ -15,6 +15,8 @@ A commit costs one fsync on a majority, so the log sets the floor of our latency
 So segments are prepared in the background. Filling each with zeros would write every byte twice, so old segments are reused, and a flush's checksum covers
 its segment's number and offset to keep old flushes from coming back. With no spare ready, as after a start, the log grows a file rather than wait.
 
+The zeros are written 64 KB at a time. Larger writes made every later fsync 65 µs slower ([lone-commit](lone-commit.md#the-page-cache)).
+
 ## Nobody waits for the disk
 
 The library expects `flush()` to block. That would stop heartbeats, and allow one group per fsync and thread. Instead, whatever vouches for a write queues behind
