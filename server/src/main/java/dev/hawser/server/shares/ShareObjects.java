@@ -116,17 +116,18 @@ public final class ShareObjects {
         return deleted == null ? 0 : deleted;
     }
 
-    public boolean remembersDeletes() {
-        return deleteTimes.size() > 0;
-    }
-
-    public void forgetDeletesThrough(long time) {
+    /** Returns the keys whose remembered deletes are at or below the time. */
+    public List<Key> deletedThrough(long time) {
         List<Key> old = new ArrayList<>();
         var range = new KeyRange(Key.EMPTY, Key.EMPTY.plusLong(Math.max(0, time) + 1));
         for (Cursor<Key> deletes = deletesByTime.scan(range); deletes.next(); ) {
             old.add(deletes.value());
         }
-        for (Key key : old) {
+        return old;
+    }
+
+    public void forgetDeletesThrough(long time) {
+        for (Key key : deletedThrough(time)) {
             horizon = Math.max(horizon, forgetDelete(key));
         }
     }

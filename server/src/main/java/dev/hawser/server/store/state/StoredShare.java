@@ -1,8 +1,10 @@
 package dev.hawser.server.store.state;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.OrderedMap;
+import dev.hawser.kernel.keys.Prefetch;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.shares.ChangeRun;
@@ -99,6 +101,20 @@ public final class StoredShare {
         return objects.writtenAfter(span, time);
     }
 
+    /** Adds the keys that the part will need the tree for: its deletes, and its reads if the tree has changed since the snapshot. */
+    void prefetch(Prefetch<Stored> prefetch, Part part, long snapshot) {
+        if (objects.lastWrite() > snapshot) {
+            for (int i = 0; i < part.reads().size(); i++) {
+                prefetch.add(objects.objects(), part.reads().get(i).from(), false);
+            }
+        }
+        for (int i = 0; i < part.writes().size(); i++) {
+            if (part.writes().get(i) instanceof Change.Delete delete) {
+                prefetch.add(objects.objects(), delete.key(), false);
+            }
+        }
+    }
+
     /** Makes the change, and tells whether it did anything: deleting an absent key does not. */
     boolean apply(Change change, long time) {
         if (change instanceof Change.Delete || change.fieldBytes() > MAX_PENDING_BYTES) {
@@ -118,10 +134,8 @@ public final class StoredShare {
 
     void forgetDeletesThrough(long time) {
         // A pending put undoes a delete, which then must not raise the horizon.
-        if (objects.remembersDeletes()) {
-            settle();
-            objects.forgetDeletesThrough(time);
-        }
+        objects.deletedThrough(time).forEach(this::settle);
+        objects.forgetDeletesThrough(time);
     }
 
     /** Adds a chunk that {@link ShareCopy#chunks} made. */
