@@ -3,7 +3,7 @@
 ## The problem
 
 A lone writer waited 1.2 to 1.5 ms for durability, where PostgreSQL with synchronous standbys took 1.0 to 1.15. An fsync and two round trips explain less than half of that. We stamped the
-machine's clock at 25 points in all four processes, with every socket write and read, and read single commits' timelines.
+machine's clock at two dozen points in all four processes, with every socket write and read, and read single commits' timelines.
 
 **The machine was shared with other work, and its speed moved by half from one minute to the next.** So variants were switched every 200 ms within one run, and only those columns compare exactly.
 
@@ -53,13 +53,13 @@ Ten threads wake in turn. Each costs its waker 20 to 40 µs and itself about as 
 | A follower's loop writes the log itself | Saves about 70 µs. A slow disk would then stop heartbeats, and other groups' leaders. Not built |
 | A lone vote goes straight to the lane, not by the hub | Saves at most 100 µs to durability, but the frame needs the hub anyway, and the leader writes twice. Not built |
 | All replicas on one thread (`threads.store=1`) | 1.95 to 1.75 ms in one pair of runs. One thread is a ceiling under load, so it stays a setting |
-| Every loop polls after any work, with one store thread | 0.84 ms against 1.95, for five more cores, and under any load at all. It showed what there was to win |
+| Every loop polls after any work, with one store thread | 0.84 ms against 1.95, for six more cores, and under any load at all. It showed what there was to win |
 
 So threads [poll](polling.md), but only for a **chain**: a process whose commits go one at a time, less than 4 ms apart, such as an import. The client and the lane each see that for themselves, so the wire format is
 unchanged. A console is far too slow to make one. A lane with anything else in flight does not poll, nor a leader with a batch in flight, so a cluster under load does none of it. The limits are the old ones: a quarter of a JVM's cores,
 and none that another thread wants.
 
-Followers' loops poll only when one group's urgent batches come in a row. A chain moves from group to group, so having them all poll took places from the threads that every commit passes, and was slower.
+Followers' loops poll only when one group's urgent batches come in a row. A chain moves from group to group, and having them all poll was slower, probably as they took the places of threads that every commit passes.
 
 **On six cores polling mostly stays off**, as it should: the servers' compilers alone took 1.7 cores in the measured time. A lone writer runs code so seldom that it is still being compiled half a minute in.
 
