@@ -94,7 +94,7 @@ final class Dispatcher {
     private void askForTurn(Call call, @Nullable Spot spot) {
         Turn turn = call.turn != null ? call.turn : new Turn();
         call.turn = turn;
-        turn.onLoss(call.submission(), spot, views.latest().time());
+        turn.onLoss(call.submission(), spot, views.latest().time(), sender.turnsAreSlow());
         stages.places.seat(call, turn);
         stages.turnRequests.ask(call, turn, spot);
         lines.holdOnly(call, spot);

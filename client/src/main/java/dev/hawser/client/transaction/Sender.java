@@ -24,6 +24,8 @@ final class Sender {
 
     private static final long AFTER_REFUSAL_MICROS = Micros.ofMillis(250);
 
+    private static final long LONG_TURN_WAIT_MICROS = Micros.ofMillis(100);
+
     private final Connection connection;
     private final Shortcuts shortcuts;
     private final Views views;
@@ -33,6 +35,7 @@ final class Sender {
     private int sentCount;
     private int roomTaken;
     private int awaitingTurns;
+    private long turnWaitMicros;
     private long retainedBytes;
 
     Sender(Connection connection, Shortcuts shortcuts, Views views, Door door) {
@@ -67,9 +70,9 @@ final class Sender {
         }
         if (call.stage == Stage.SENT) {
             shortcuts.endErrand(call.id);
-            if (next == Stage.RUNNING) {
-                window.onDenied();
-            }
+        }
+        if (call.stage == Stage.AWAITING_TURN) {
+            turnWaitMicros += (nowMicros - call.stageSinceMicros - turnWaitMicros) / 4;
         }
         sentCount += (next == Stage.SENT ? 1 : 0) - (call.stage == Stage.SENT ? 1 : 0);
         awaitingTurns += (next == Stage.AWAITING_TURN ? 1 : 0) - (call.stage == Stage.AWAITING_TURN ? 1 : 0);
@@ -90,6 +93,11 @@ final class Sender {
     void setTakesRoom(Call call, boolean takesRoom) {
         roomTaken += (takesRoom ? 1 : 0) - (call.takesRoom ? 1 : 0);
         call.takesRoom = takesRoom;
+    }
+
+    /** Tells whether the latest calls have waited long for their turns. */
+    boolean turnsAreSlow() {
+        return turnWaitMicros > LONG_TURN_WAIT_MICROS;
     }
 
     boolean hasRoomFor(Call call) {

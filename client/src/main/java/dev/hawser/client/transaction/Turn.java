@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call that has lost asks the leaders for: which keys, and for how long. */
 final class Turn {
-
     private static final long LONGEST_LEASE_MICROS = Micros.ofSeconds(30);
     private static final int MAX_DOUBLINGS = 9;
     private static final int MAX_LOSSES = 64;
@@ -47,8 +46,12 @@ final class Turn {
     private boolean everGranted;
     private KeptPlaces.@Nullable Wish wish;
 
-    /** Works out the claims for the next request. */
-    void onLoss(Submission lost, @Nullable Spot spot, long viewTime) {
+    /**
+     * Works out the claims for the next request. They hold others off for as long as it waits. So where waits are long, the first
+     * request leaves out the shares in which it has not lost, or the queue for one hot key would jam them all. If it then loses
+     * there, it asks for everything, at the same rank.
+     */
+    void onLoss(Submission lost, @Nullable Spot spot, long viewTime, boolean waitsAreLong) {
         askedInView = viewTime;
         turnsLost += usedByLastAttempt ? 1 : 0;
         usedByLastAttempt = false;
@@ -66,6 +69,9 @@ final class Turn {
                 // Adds share a mark with an add, and could keep the key marked for ever. A read holds them off.
                 lostOn.put(new Claim(spot.share.id(), spot.key, Claim.Mode.READ), spot.share);
             }
+        }
+        if (spot != null && request == 0 && waitsAreLong) {
+            all.removeIf(claim -> claim.share() != spot.share.id());
         }
         lostOn.values().removeIf(ShareHandle::isClosed);
         all.addAll(lostOn.keySet());

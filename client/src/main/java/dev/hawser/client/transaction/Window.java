@@ -17,8 +17,14 @@ final class Window {
 
     private static final long ROUND_MICROS = Micros.ofMillis(100);
 
-    /** For so long after a slow round the window is near the right size, and a large step would only overshoot. */
+    /** The queueing that is put up with, beyond twice the time that a commit takes on an idle cluster. */
+    private static final long TARGET_MICROS = Micros.ofMillis(120);
+
+    /** For so long after a cut the window is near the right size. A convoy takes a second to show, so a large step would overshoot. */
     private static final long CAUTION_MICROS = Micros.ofSeconds(2);
+
+    /** So many calls may await turns merely because some hot keys are behind, which holding back would not cure. */
+    private static final int TURNS_FOR_HOT_KEYS = 100;
 
     private static final double DEEPEST_CUT = 0.5;
     private static final double LIGHTEST_CUT = 0.85;
@@ -33,13 +39,13 @@ final class Window {
     /** One bad second may be a pause of a collector, and accepting its delay would open the window in the midst of an overload. */
     private static final int PERIODS_TO_GIVE_UP = 2;
 
-    private final Tolerance tolerance = new Tolerance();
     private int size = MAX_SIZE;
     private long idleMicros = Micros.ofSeconds(10);
 
     /** Attempts sent before then say nothing new. So a stall makes one slow round, however many it held up. */
     private long slowAtMicros = Long.MIN_VALUE;
 
+    private long cautiousUntilMicros = Long.MIN_VALUE;
     private boolean lastRoundWasSlow;
     private long lastMeanMicros;
     private long roundStartMicros;
@@ -69,14 +75,9 @@ final class Window {
         return lastMeanMicros;
     }
 
-    void onDenied() {
-        tolerance.onLost();
-    }
-
     /** Notes that an attempt has come back, while so many were in flight and so many calls awaited turns. */
     void onBack(long sentMicros, long nowMicros, int inFlight, int awaitingTurns) {
         anyWasQuick |= nowMicros - sentMicros <= allowedMicros();
-        tolerance.onWon(nowMicros - sentMicros, nowMicros);
         countForRate(nowMicros);
         if (sentMicros < slowAtMicros) {
             return;
@@ -89,8 +90,13 @@ final class Window {
         slowSamples += tookMicros > allowedMicros() ? 1 : 0;
         mostInFlight = Math.max(mostInFlight, inFlight + roomOf(awaitingTurns));
         if (nowMicros - roundStartMicros >= ROUND_MICROS) {
-            endRound(nowMicros, awaitingTurns > size / 2);
+            endRound(nowMicros, isConvoy(inFlight, awaitingTurns));
         }
+    }
+
+    /** A window that has never been cut is far from full, so a convoy is also told by what is in flight. */
+    private boolean isConvoy(int inFlight, int awaitingTurns) {
+        return awaitingTurns > Math.min(size / 2, Math.max(inFlight, TURNS_FOR_HOT_KEYS));
     }
 
     /** A quarter is always left for new work, most of which may have nothing to do with the contended keys. */
@@ -113,7 +119,7 @@ final class Window {
         if (periodsHeldBackInVain >= PERIODS_TO_GIVE_UP) {
             // Holding back has cost throughput and not cured the delay, so the way itself has become longer.
             long toAllowMicros = Math.min(lastMeanMicros + lastMeanMicros / 4, 3 * allowedMicros());
-            idleMicros = Math.max(idleMicros, (toAllowMicros - tolerance.micros()) / 2);
+            idleMicros = Math.max(idleMicros, (toAllowMicros - TARGET_MICROS) / 2);
             rememberedPerMicro = 0;
         }
         rememberedPerMicro = Math.max(perMicro, REMEMBERED_RATE_DECAY * rememberedPerMicro);
@@ -126,9 +132,10 @@ final class Window {
         long meanMicros = totalMicros / samples;
         boolean slow = slowSamples > samples / 2;
         if (!slow && !mostAwaitTurns) {
-            size = Math.min(MAX_SIZE, size + 1 + size / (nowMicros < slowAtMicros + CAUTION_MICROS ? 16 : 4));
+            size = Math.min(MAX_SIZE, size + 1 + size / (nowMicros < cautiousUntilMicros ? 32 : 4));
         } else if (mostAwaitTurns || lastRoundWasSlow) {
             shrink(meanMicros);
+            cautiousUntilMicros = nowMicros + CAUTION_MICROS;
         }
         idleMicros = Math.min(idleMicros, meanMicros);
         slowAtMicros = slow ? nowMicros : slowAtMicros;
@@ -152,6 +159,6 @@ final class Window {
     }
 
     private long allowedMicros() {
-        return 2 * idleMicros + tolerance.micros();
+        return 2 * idleMicros + TARGET_MICROS;
     }
 }

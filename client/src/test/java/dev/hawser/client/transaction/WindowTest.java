@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class WindowTest {
     private final Window window = new Window();
     private long nowMicros = Micros.ofSeconds(1);
+    private int awaitingTurns;
 
     @BeforeEach
     void runAtEase() {
@@ -32,38 +33,30 @@ class WindowTest {
     }
 
     @Test
-    void queueingThatCostsOnlyTimeIsPutUpWith() {
-        comeBack(500, 5, attempt -> 100);
+    void afterACutItOpensGently() {
+        comeBack(500, 1, attempt -> 200);
+        comeBack(500, 1, attempt -> 10);
+        assertThat(window.hasRoom(150, 0)).isFalse();
 
-        assertThat(window.hasRoom(100, 0)).isTrue();
+        comeBack(500, 2, attempt -> 10);
+        assertThat(window.hasRoom(150, 0)).isTrue();
     }
 
     @Test
-    void theSameQueueingIsCutOnceItMakesManyAttemptsLose() {
-        comeBack(500, 5, attempt -> {
-            if (attempt % 2 == 0) {
-                window.onDenied();
-            }
-            return 100;
-        });
+    void aConvoyCutsItHoweverWideItWasButAFewHotKeysDoNot() {
+        awaitingTurns = 80;
+        comeBack(500, 1, attempt -> 10);
+        assertThat(window.hasRoom(1_000, 0)).isTrue();
 
+        awaitingTurns = 200;
+        comeBack(500, 1, attempt -> 10);
         assertThat(window.hasRoom(100, 0)).isFalse();
-    }
-
-    @Test
-    void lossesWithoutQueueingHoldNothingBack() {
-        comeBack(500, 5, attempt -> {
-            window.onDenied();
-            return 10;
-        });
-
-        assertThat(window.hasRoom(100, 0)).isTrue();
     }
 
     private void comeBack(int perSecond, int seconds, IntUnaryOperator tookMillis) {
         for (int attempt = 0; attempt < perSecond * seconds; attempt++) {
             nowMicros += Micros.ofSeconds(1) / perSecond;
-            window.onBack(nowMicros - Micros.ofMillis(tookMillis.applyAsInt(attempt)), nowMicros, 40, 0);
+            window.onBack(nowMicros - Micros.ofMillis(tookMillis.applyAsInt(attempt)), nowMicros, 40, awaitingTurns);
         }
     }
 }
