@@ -2,7 +2,9 @@ package dev.hawser.kernel.keys;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,20 +74,27 @@ public final class IntMap<V> {
         return before;
     }
 
-    /** Visits the entries, in an order that depends only on what was put and removed. The map must not change meanwhile. */
+    /**
+     * Visits the entries by ascending key. In the table's own order they would all crowd into one end of a map that is filled
+     * from this one, as from a checkpoint, and that would take the square of their number. The map must not change meanwhile.
+     */
     public void forEach(Visitor<V> visitor) {
+        IntStream.range(0, keys.length)
+                .filter(place -> values[place] != null)
+                .map(place -> keys[place])
+                .sorted()
+                .forEachOrdered(key -> visitor.visit(key, Objects.requireNonNull(get(key))));
+    }
+
+    /** Returns a copy of the values, in an order that depends only on what was put and removed. */
+    public List<V> values() {
+        List<V> copy = new ArrayList<>(size);
         for (int place = 0; place < keys.length; place++) {
             V value = valueAt(place);
             if (value != null) {
-                visitor.visit(keys[place], value);
+                copy.add(value);
             }
         }
-    }
-
-    /** Returns a copy of the values, in the order of {@link #forEach}. */
-    public List<V> values() {
-        List<V> copy = new ArrayList<>(size);
-        forEach((key, value) -> copy.add(value));
         return copy;
     }
 

@@ -2,9 +2,12 @@ package dev.hawser.kernel.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IntMapTest {
@@ -26,5 +29,16 @@ class IntMapTest {
         Map<Integer, Integer> visited = new HashMap<>();
         map.forEach(visited::put);
         assertThat(visited).isEqualTo(model).hasSize(map.size());
+    }
+
+    @Test
+    void visitsKeysInAnOrderThatDoesNotCrowdACopy() {
+        var map = new IntMap<Integer>();
+        IntStream.rangeClosed(1, 100).forEach(key -> map.put(key, key));
+
+        List<Integer> visited = new ArrayList<>();
+        map.forEach((key, value) -> visited.add(key));
+
+        assertThat(visited).hasSize(100).isSorted();
     }
 }

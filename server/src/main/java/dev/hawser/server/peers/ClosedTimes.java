@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far the logs of one group's shares are complete: nothing more will enter a share's log at or below its closed
- * time. That is the group's {@code last} or a later time that its leader has pledged, except for the few shares that an undecided attempt writes. So a slow vote
- * holds back only the views that could show its commit. It never changes, and any thread may read it.
+ * time. That is the group's {@code last} or a later time that its leader has pledged, except for the few shares that an
+ * undecided attempt writes. So a slow vote holds back only the views that could show its commit. It never changes, and any
+ * thread may read it.
  */
 public final class ClosedTimes {
     public static final ClosedTimes NONE = new ClosedTimes(0, new int[0], new long[0]);

@@ -118,7 +118,6 @@ public final class StoreGroup {
         }
         commitsWhenTidied = commits;
         // The tail holds deleted keys and their last values, so it goes by the retention of deletes.
-
         tail.dropAddedBefore(context.nowMicros() - context.settings().deleteRetentionMicros());
     }
 

@@ -14,7 +14,6 @@ import java.util.Deque;
  * folded in batches because each new base copies the nodes of the tree that it touches.
  */
 final class Folder {
-
     private final Loop loop;
     private final Deque<Fold> folds = new ArrayDeque<>();
 

@@ -125,6 +125,7 @@ final class FollowedGroup {
         close(feed.closed());
     }
 
+    /** At any other index, the pledge would close time over entries that have yet to come, or undo what a later feed said. */
     void take(Pledge pledge) {
         if (cursor.isStarted()
                 && cursor.index() == pledge.index()

@@ -193,10 +193,14 @@ final class Batcher {
                 .batch();
     }
 
-    /** Lands the oldest flight. The task runs before its commands hear of their votes. */
-    void onApplied(List<@Nullable Vote> votes, Runnable first) {
+    /**
+     * Lands the oldest flight, and tells its commands their votes.
+     *
+     * @param feed runs in between: the landing lets it pledge more, and votes should travel behind it
+     */
+    void onApplied(List<@Nullable Vote> votes, Runnable feed) {
         Flight flight = inFlight.remove();
-        first.run();
+        feed.run();
         lastRoundMicros = context.nowMicros() - flight.proposedAtMicros();
         stamps.onRound(lastRoundMicros);
         Iterator<@Nullable Vote> nextVote = votes.iterator();

@@ -16,7 +16,10 @@ import dev.hawser.server.store.state.GroupState;
  * That holds whatever the clocks say, and even if this leader has been deposed. See {@code journal/pledges.md}.
  */
 final class Pledges {
-    /** A leader that is handed a busy group waits for up to this long, and a quiet group that is asked logs this often. */
+    /**
+     * A leader that is handed a busy group waits for up to this long, and a quiet group that is asked logs this often. All
+     * replicas must agree on it, so another value takes a new version of the peers' protocol.
+     */
     private static final long REACH_MICROS = Micros.ofMillis(25);
 
     private final GroupContext context;

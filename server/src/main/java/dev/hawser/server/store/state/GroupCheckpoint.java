@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group's state, frozen, as chunks that each start with their kind: one header, then the prepared attempts, the ledger
- * and the shares. Freezing copies no objects, so it does not stall commits.
+ * and the shares. Freezing copies only the few changes that are pending, so it does not stall commits.
  */
 public final class GroupCheckpoint implements StateMachine.Checkpoint {
     private static final int VERSION = 2;

@@ -11,7 +11,7 @@ import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
 
-/** All that a group's replicas agree on. Only an {@link Applier} changes it. */
+/** All that a group's replicas agree on. Only an {@link Applier} changes that, though a reader may settle a {@link StoredShare}. */
 public final class GroupState {
     private static final int CHANGES_SETTLED_AT_ONCE = 2_048;
 

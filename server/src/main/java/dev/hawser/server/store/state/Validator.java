@@ -26,7 +26,10 @@ public final class Validator {
         this.state = state;
     }
 
-    /** Returns what stands in the attempt's way, or null. */
+    /**
+     * Returns what stands in the attempt's way, or null. An honest snapshot may be a pledged time beyond {@code last}, so the
+     * answer is final only once a batch that was proposed after the attempt's arrival has raised that.
+     */
     public @Nullable Obstacle validate(Attempt attempt) {
         if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + BIRTH_SLACK_MICROS) {
             return new Obstacle(Denial.of(Denial.Reason.IMPOSSIBLE_TIME), false);
