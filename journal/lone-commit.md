@@ -63,6 +63,12 @@ Followers' loops poll only when one group's urgent batches come in a row. A chai
 
 **On six cores polling mostly stays off**, as it should: the servers' compilers alone took 1.7 cores in the measured time. A lone writer runs code so seldom that it is still being compiled half a minute in.
 
+## Against PostgreSQL
+
+**We have no fair comparison yet.** The 0.83 ms above is for the three quarters of commits that are on one group. That whole run, with all five variants and all commits, had a median of 1.06 ms, and PostgreSQL has taken 1.0 to 1.15
+on 16 cores of quieter machines. On six cores PostgreSQL took 1.50 and 1.82 ms, the old code 2.34, and the new 1.72 in a run of 32 s half an hour later. When we came to run all three in turn, the host was withholding a sixth to
+two thirds as much time as it gave, and each took anything from 3 to 10 ms in no steady order.
+
 ## What is left
 
 Two wake-ups of store threads, about 200 µs together, and 300 µs of three replicas syncing one disk. A commit on two groups is durable in one round, but takes about 0.3 ms longer, as its second batch mostly finds the log in
