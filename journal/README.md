@@ -11,6 +11,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [range-reads](range-reads.md) | How is a range validated without looking at what is in it? |
 | [conflicts-within-a-process](conflicts-within-a-process.md) | What if a transaction's rivals are in its own process? |
 | [overload](overload.md) | Where should work wait when there is too much of it, and who is refused? |
+| [steady-overload](steady-overload.md) | Why did the rate swing by half in an overload? |
 | **Views** | |
 | [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
 | [closed-times](closed-times.md) | Who must wait for an undecided commit? |
@@ -47,6 +48,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [placement](placement.md) | Should neighbouring shares be in one group? |
 | [leaders-writes](leaders-writes.md) | What kept a leader's thread busy, and where did the packets go? |
 | [collector](collector.md) | Which collector, and why does a cold start fall behind? |
+| [compiler](compiler.md) | Why is a server slow for seconds at anything new? |
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [versions](versions.md) | How do we know that a format has changed? |

@@ -40,7 +40,7 @@ Two things were new to us.
 
 - An attempt's parts remember their bytes (`DecodedList`), so the leader's encoding is a copy, as is the lane's for one group. `Split` has no maps.
 - The applier, the batcher, couriers and the write-ahead log reuse their writers, up to 128 KB each.
-- A small filter rules out the new ids of a busy origin (`RecentBirths`). They come out of order, and each used to cost a scan of a block of the ledger or more.
+- A small filter rules out the new ids of a busy origin (`RecentBirths`). They come out of order, and each used to cost a scan of a block of the ledger or more. Each block [now has its own](steady-overload.md#costs-that-grow-with-the-queue).
 - Marks are found by hash until a range is asked about, and a key that is read and written has one mark.
 - A node is searched by whole words and without branches. A look-up in a warm tree of 1,200 keys took 189 ns for 261, and of 12,000 keys 388 for 491. On cores shared with builds it showed no gain.
 - The prefetch covers decided attempts, and leaves out the bytes that a put replaces.

@@ -143,7 +143,7 @@ In both misses the rate fell to about 10,000 for four or five seconds, early in 
 lets over 100,000 calls queue before any is refused; every sweep looks at each of them.
 
 A quick trial did not settle it. Side by side on a busier machine, at about half those rates, the code kept 87 and 87% with the client's allowance and 82 and 94% without, and none of the four had the deep fall.
-The next step is the same comparison on a quiet machine, with a profile of those seconds.
+The profile, when we took it, showed [other causes](steady-overload.md).
 
 ## Who is refused?
 
