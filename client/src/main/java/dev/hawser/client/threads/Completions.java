@@ -8,12 +8,9 @@ import java.util.concurrent.RejectedExecutionException;
 
 /**
  * The way off the loop for results, whose futures run the application's code when they complete. The loop hands over
- * one task for many. That task gives each result a task of its own, so one slow callback delays no other.
+ * one task a turn. That task gives each result a task of its own, so one slow callback delays no other.
  */
 public final class Completions {
-    /** With more, the executor's threads would stand idle while the loop goes through a large frame's commits. */
-    private static final int RESULTS_PER_TASK = 64;
-
     private final Loop loop;
     private final Executor executor;
     private List<Runnable> waiting = new ArrayList<>();
@@ -29,9 +26,6 @@ public final class Completions {
             loop.execute(this::flush);
         }
         waiting.add(completion);
-        if (waiting.size() == RESULTS_PER_TASK) {
-            flush();
-        }
     }
 
     /** Called on the loop. */
