@@ -37,7 +37,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
 
     public NettyLink(NettyLoop loop, Framing framing) {
         this.loop = loop;
-        this.outbox = new Outbox(loop::writeSoon, framing, this::reportIfDrained);
+        this.outbox = new Outbox(loop, framing, this::reportIfDrained);
     }
 
     /** Names the listener, before the first message is read. */

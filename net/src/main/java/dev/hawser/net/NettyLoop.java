@@ -74,12 +74,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         }
     }
 
-    /** Is {@link #execute} for a write to a socket, which is made before the loop reads again. It must be called on the loop. */
-    public void writeSoon(Runnable write) {
-        eventLoop.addWrite(write);
-        execute(eventLoop::runWrites);
-    }
-
     @Override
     public Timer schedule(long delayMicros, Runnable task) {
         try {

@@ -2,7 +2,6 @@ package dev.hawser.net;
 
 import dev.hawser.net.channel.Sockets;
 import io.netty.channel.SingleThreadIoEventLoop;
-import java.util.ArrayDeque;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
@@ -11,15 +10,13 @@ import java.util.function.Consumer;
  *
  * <p>Netty runs tasks for up to a second before it polls again, and reads the clock only after every 64th. Work that
  * yields by posting its next slice would so hold up every message. Here a turn runs the tasks that were waiting when it
- * began, and goes on to their successors only for a short while. Writes to sockets are the exception: a busy loop would else
- * read and handle a whole wave of messages before its answers to the last one left.
+ * began, and goes on to their successors only for a short while.
  */
 final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
     private static final long TURN_NANOS = 250_000;
 
     private final Consumer<Throwable> onFailure;
     private final Vigil vigil = new Vigil();
-    private final ArrayDeque<Runnable> writes = new ArrayDeque<>();
 
     TurnTakingEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
         super(null, threads, Sockets.ioHandlers());
@@ -70,20 +67,8 @@ final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
             }
             runGuarded(task);
         }
-        runWrites();
         afterRunningAllTasks();
         return ranAny;
-    }
-
-    /** Notes a write to a socket, for the turn's end at the latest. Only for the loop's thread. */
-    void addWrite(Runnable write) {
-        writes.add(write);
-    }
-
-    void runWrites() {
-        for (int owed = writes.size(); owed > 0; owed--) {
-            runGuarded(writes.remove());
-        }
     }
 
     void runGuarded(Runnable task) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,17 +68,6 @@ class NettyLoopTest {
         assertThat(events.take()).isEqualTo("timer");
         loop.close();
         assertThat(loop.eventLoop().isTerminated()).isTrue();
-    }
-
-    @Test
-    void aWriteThatALongTurnAsksForIsNotPutOffToTheNextTurn() throws Exception {
-        loop.execute(() -> {
-            loop.schedule(0, () -> events.add("next turn"));
-            loop.writeSoon(() -> events.add("write"));
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
-        });
-
-        assertThat(List.of(events.take(), events.take())).containsExactly("write", "next turn");
     }
 
     @Test
