@@ -24,7 +24,7 @@ The old code, at 70,900 commits a second with 1,024 in flight. It used 12.1 of t
 
 ## Where the time goes
 
-We stamped one call in 128 at 14 points, into memory that all processes shared. These are means in ms, of calls that ran once, with the first two changes below.
+We stamped one call in 128 at 14 points, into memory that all processes shared. These are means in ms, of calls that ran once, with the changes below.
 
 | From the last row until | One group | Two groups |
 |---|---|---|
@@ -48,15 +48,31 @@ So the rate is set by what the loop and the lane spend on a commit, 18 µs toget
 
 - **Writes to trees are put off** (`StoredShare`). A change is appended to a short log for its share. A read is checked against that by hash, and needs the tree only if that has changed since the snapshot. At 512 changes the log is *settled*, and
   the descents share their nodes. Whatever needs the tree settles first, so replicas need not agree on when. Trees and these logs are now 17% of the store threads, for 31%. A checkpoint takes the logs as they are, as settling all of a group's
-  would have stalled it for some 25 ms.
+  would have stalled it for some 25 ms, going by a profile.
 - **Followers gather** up to 64 KB of batches before they apply them. Each batch used to start with its code and tables cold.
-- **A socket is written before the loop reads again.** A turn that took over 250 µs left its writes to the next, which first read and handled another wave.
-- **Results go to the executor 64 at a time**, while the loop is still ending the rest of a frame's calls. The last row above fell from 1.3 to 0.7 ms, and other rows rose.
 
+## Measured
+
+**The servers do less, and `moves` is no faster.** In the earlier spell it made 70,900 and 70,200 commits a second before, and 69,100 after, on 8.2 of the servers' cores for 8.7 to 8.9. These pairs ran in turn
+while the host stole 4 to 8 cores, so they show little. Stolen time counts as the servers' own.
+
+| | Before | After |
+|---|---|---|
+| `moves`, commits/s | 23,185; 25,304; 26,364 | 22,076; 23,464; 27,404 |
+| Its servers' cores | 4.9; 5.6; 5.5 | 4.4; 5.0; 5.3 |
+| `peak --scale 0.1`, servers' cores | 5.5; 5.3 | 4.7; 5.2 |
+| Its `status`, confirmed p50 / p99, ms | 78 / 232; 91 / 222 | 51 / 142; 70 / 187 |
+| Unfinished | 58; 90 | 1; 51 |
+| `storm`, commits/s | 108; 127; 158; 163 | **89; 96; 78; 97** |
+
+**`storm` was slower in all four pairs, and in two more on 6 cores (57 and 50, for 59 and 88). We did not find why, and it needs a quiet host**, where it makes about 1,100. Switching the changes on and off within one run showed nothing
+(a median of 87 both ways). In whole runs it made 103 with both changes, 94 without gathering, 112 without putting writes off, and 164 with neither.
+
+Switched within one run, gathering took the stores from 99 to 92 µs a commit at the same rate. [`Applying.java`](cost-of-a-commit/Applying.java), whose trees stay warm, took 3.3 to 3.7 µs with puts for 3.7 to 3.9, and 4.3 to 4.4 with patches for 4.6 to 4.8.
 
 ## What lost
 
-Runs differed by 5%, so each variant was switched on and off several times a second within one run. The standard error was 1,600 to 3,200 commits a second, and **no variant's rate differed clearly from its run's baseline.**
+Runs differed by 5%, so each variant was switched on and off several times a second within one run. The standard error was 900 to 3,200 commits a second, and **no variant's rate differed clearly from its run's baseline.**
 
 | Variant | Commits a second, without and with | What it did |
 |---|---|---|
@@ -65,6 +81,8 @@ Runs differed by 5%, so each variant was switched on and off several times a sec
 | The loop and the lane poll while busy | 71,300; 77,200, and in another run 67,900; 70,900 | Perhaps 5%, for cores that a busy machine lacks |
 | The loop sends after every 48 runs | 71,300; 74,600 | Moved the wait from one row to another |
 | The lane forwards each packet before it reads the next (4.9 cores stolen) | 24,300; 22,400 | Six more system calls a packet: the lane took 21 µs a commit for 18 |
+| Writing to sockets before reading again, however long the turn (4.9 cores stolen) | 24,000; 24,600 | It is in the history, and was in the runs above |
+| Handing results to the executor 64 at a time (3.8 cores stolen) | 31,500; 30,200 | The last hop took 1.3 ms for 2.2, and the others rose. Likewise |
 | Twice the [headroom](closed-times.md), or half | 71,300; 71,500, and 67,900; 73,000 | |
 | Loading calls and tails ahead, 32 at a time ([the patch](waves/lookahead.patch)) | 68,100; 67,900 | The loop took 8.4 µs for 9.0, as [last time](cost-of-a-commit.md#what-lost). Loads side by side still took about 40 ns each. Nothing was gained for tails |
 | Giving a batch's commits the oldest times that are free ([the patch](waves/backdating.patch)) | 67,300; 67,900 | Took 1.0 ms off the wait for the view. [Pledges](pledges.md) gain the same round with no new command |
@@ -72,7 +90,7 @@ Runs differed by 5%, so each variant was switched on and off several times a sec
 Two more were single runs. With two store threads for each server instead of six, the servers took 6.8 cores for 8.2, at the same rate. That is a setting, `threads.store`, and suits servers that share a machine. And in a loop that only allocates, prefetching further
 ahead gained nothing: garbage costs about 0.26 ns a byte, or 11 µs a commit.
 
-**Our wrong guess** was that of the last attempt again: that the largest consumer of cores is the bottleneck. The first two changes took a core off the servers, and the rate did not move.
+**Our wrong guess** was that of the last attempt again: that the largest consumer of cores is the bottleneck. The changes took over half a core off the servers, and the rate did not move.
 
 ## What would reach the target
 
