@@ -117,6 +117,28 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
+    void aTurnThatMeetsADoubtIsAskedForAgainAtItsRankButNotForEver() {
+        TxId move = foreign(1);
+        rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        gateway.send(entry(YARD, 101, move, doubt(move, "slot")), end(101));
+
+        for (int request = 0; request < 5; request++) {
+            ToGateway.AskTurn ask = asked();
+            assertThat(ask.rank()).isEqualTo(7);
+            gateway.send(grantOf(ask));
+            gateway.takeAll(ToGateway.EndTurn.class);
+            loop.passMillis(60);
+        }
+        loop.passMillis(1_000);
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isEmpty();
+
+        gateway.send(entry(YARD, 102, move, settle(move), put("slot", "full")), end(102));
+        loop.passMillis(60);
+        assertThat(submitted().rank()).isEqualTo(7);
+    }
+
+    @Test
     void aDoomedAttemptIsNotSentExceptUnderATurn() {
         client.runAsync(tx -> {
             write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");

@@ -46,7 +46,7 @@ public final class Calls {
         stages = new Stages(loop, connection, shortcuts, views, ids, door);
         dispatcher = new Dispatcher(loop, connection, views, stages, doom);
         adoptions = new Adoptions(loop, requests, stages, dispatcher);
-        sweeper = new Sweeper(loop, views, stages, dispatcher);
+        sweeper = new Sweeper(loop, stages, dispatcher);
     }
 
     void onRun(Call call, Run run) {

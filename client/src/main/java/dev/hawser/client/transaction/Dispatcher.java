@@ -55,6 +55,8 @@ final class Dispatcher {
             awaitSettling(call, draft.doubtful());
         } else {
             standAside(call, AbortReason.NOTHING_CHANGED, null);
+            call.rank = 0;
+            call.place = null;
             call.draft = draft;
             stages.enter(call, Stage.AWAITING_CHANGE);
             if (ViewWaits.hasChanged(views.latest(), call)) {
@@ -103,6 +105,19 @@ final class Dispatcher {
     void awaitSettling(Call call, @Nullable Spot doubtful) {
         standAside(call, AbortReason.IN_DOUBT, doubtful);
         stages.enter(call, Stage.IN_DOUBT);
+    }
+
+    /**
+     * Lets a call in doubt go on if it can. One that has lost a turn to the doubt first asks a few times for another, in
+     * its old place. Its view would else learn of the end only with a beat, while the rest of its queue passed it.
+     */
+    void reviewDoubt(Call call) {
+        if (!ViewWaits.isInDoubt(views.latest(), call.contested)) {
+            stages.runAgain(call);
+        } else if (call.turn != null && connection.isUp() && call.turn.mayAskDespiteDoubt()) {
+            stages.enter(call, Stage.AWAITING_TURN);
+            stages.turnRequests.ask(call, call.turn, null);
+        }
     }
 
     /** Gives the calls that were waiting for room another try, oldest first. */
@@ -186,8 +201,6 @@ final class Dispatcher {
     private void standAside(Call call, AbortReason obstacle, @Nullable Spot spot) {
         call.obstacle = obstacle;
         call.contested = spot;
-        call.rank = 0;
-        call.place = null;
         call.patience.restore();
         stages.release(call);
     }

@@ -3,7 +3,6 @@ package dev.hawser.client.transaction;
 import dev.hawser.client.connection.Alarm;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.ShareHandle;
-import dev.hawser.client.view.Views;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 
@@ -19,14 +18,12 @@ final class Sweeper {
     private static final long SLOW_RUN_MICROS = Micros.ofMillis(250);
 
     private final Loop loop;
-    private final Views views;
     private final Stages stages;
     private final Dispatcher dispatcher;
     private final Alarm alarm;
 
-    Sweeper(Loop loop, Views views, Stages stages, Dispatcher dispatcher) {
+    Sweeper(Loop loop, Stages stages, Dispatcher dispatcher) {
         this.loop = loop;
-        this.views = views;
         this.stages = stages;
         this.dispatcher = dispatcher;
         alarm = new Alarm(loop, this::sweep);
@@ -91,11 +88,7 @@ final class Sweeper {
                     stages.giveUp(call);
                 }
             }
-            case IN_DOUBT -> {
-                if (!ViewWaits.isInDoubt(views.latest(), call.contested)) {
-                    stages.runAgain(call);
-                }
-            }
+            case IN_DOUBT -> dispatcher.reviewDoubt(call);
             case COMMITTED -> {
                 if (call.submission().shares.stream().allMatch(ShareHandle::isClosed)) {
                     stages.giveUp(call);

@@ -22,6 +22,7 @@ final class Turn {
     private static final int MAX_DOUBLINGS = 9;
     private static final int MAX_LOSSES = 64;
     private static final int MAX_CLAIMS = 512;
+    private static final int MAX_REQUESTS_IN_DOUBT = 4;
 
     /** What a call is mainly after on a key: to change it rather than read it, and it alone rather than a range. */
     private static final Comparator<Claim> BY_WEIGHT =
@@ -39,6 +40,7 @@ final class Turn {
     private List<Claim> claims = List.of();
     private int request;
     private int turnsLost;
+    private int requestsInDoubt;
     private int attemptBytes;
     private boolean asked;
     private boolean held;
@@ -100,6 +102,11 @@ final class Turn {
     /** Returns what it last lost on, or null if no key has been to blame. */
     KeptPlaces.@Nullable Wish wish() {
         return wish;
+    }
+
+    /** A doubt may last for hours, and each turn that meets it holds others off in vain. */
+    boolean mayAskDespiteDoubt() {
+        return requestsInDoubt++ < MAX_REQUESTS_IN_DOUBT;
     }
 
     boolean wasEverGranted() {
