@@ -135,6 +135,19 @@ class CommitsTest {
     }
 
     @Test
+    void aLostPartIsRepeatedWithoutBackingOffOnceALaterOneHasGotThrough() {
+        scene.submit(process, yard);
+        scene.runMillis(1_100);
+        assertThat(scene.first.take(Validate.class)).hasSize(3);
+
+        scene.first.vote(scene.submit(process, yard), new Vote.Committed(Scene.START + 1));
+        scene.first.take(Validate.class);
+        scene.runMillis(300);
+
+        assertThat(scene.first.take(Validate.class)).hasSize(1);
+    }
+
+    @Test
     void duringAFailoverNoPartIsSentUntilAllCanBe() {
         scene.second.up = false;
         scene.runMillis(500);

@@ -34,6 +34,7 @@ final class GroupLoad {
     private long askedSinceQuick;
     private long usualMicros;
     private long votedAtMicros;
+    private long newestAnsweredMicros = Long.MIN_VALUE;
     private long stallEndedAtMicros = Long.MIN_VALUE;
     private long windowStartMicros;
     private int votes;
@@ -56,6 +57,7 @@ final class GroupLoad {
             stallEndedAtMicros = nowMicros;
         }
         votedAtMicros = nowMicros;
+        newestAnsweredMicros = Math.max(newestAnsweredMicros, askedAtMicros);
         long tookMicros = nowMicros - Math.max(askedAtMicros, stallEndedAtMicros);
         awaited--;
         votes++;
@@ -71,6 +73,11 @@ final class GroupLoad {
 
     boolean isFull() {
         return awaited >= limit;
+    }
+
+    /** Tells whether the group has voted on anything that it was first asked after the time. */
+    boolean hasAnsweredSince(long micros) {
+        return newestAnsweredMicros > micros;
     }
 
     /** Returns how long votes have taken lately. */

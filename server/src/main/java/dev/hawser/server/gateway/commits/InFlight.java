@@ -88,8 +88,10 @@ final class InFlight {
         }
 
         void repeatIfDue(Routes routes, long nowMicros) {
+            // Once a later attempt has got through, the way is open again and there is no cause to back off.
+            long backOffMicros = load.hasAnsweredSince(sentAtMicros) ? FIRST_REPEAT_MICROS : repeatMicros;
             // Repeating what merely waits in a busy leader's queue would add to the load that made it wait.
-            long patienceMicros = Math.max(repeatMicros, Math.min(3 * load.usualMicros(), MAX_REPEAT_MICROS));
+            long patienceMicros = Math.max(backOffMicros, Math.min(3 * load.usualMicros(), MAX_REPEAT_MICROS));
             long transferMicros = (long) sendings * message.bytes().length() / SLOWEST_BYTES_PER_MICRO;
             if (awaited && nowMicros - sentAtMicros >= patienceMicros + transferMicros) {
                 repeatMicros = Math.min(2 * repeatMicros, MAX_REPEAT_MICROS);
