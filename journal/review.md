@@ -102,3 +102,20 @@ Each was found by reading, not by a run, and has a test that fails without its f
 | `Validator` | A put and a patch, or two patches, in one attempt took an object past 1 MB | Each patch was checked alone. The check is now the rehearsal's, which also bounds its cost |
 | `Queues` | A ticket kept all who had come and gone behind it, claims and all, for as long as it waited | Honest queues are short-lived |
 | `Sockets` | With no file descriptor left, a failed dial was reported on a thread of Netty's, and a roll call threw on the server's loop | No test ran out of descriptors |
+
+## A reading of pledges, pending writes, gathering and referrals
+
+It found nothing that breaks a promise, and one cost. A checkpoint listed its shares in the order of a hash table, and loading it filled a smaller table of the same kind from one end. For 100,000 shares
+that copy alone took 462 ms, and by ascending id it takes 46, both on a busy machine.
+
+No unit test covers the hub's check that a pledge is for its own index. Without the check, 6 of the first 60 seeds fail.
+
+| Changed test | Verdict |
+|---|---|
+| The audit's `Watchers.isRightlyLate` | Stricter: it gains a condition and loses none. The doctored records keep their verdicts, and one is new |
+| `ReusedIdTest` | Stricter: one more assertion, whose tap drops nothing |
+| `Shape` draws how long gateways may be uneven | As strict, with the same seeds and floors, but each seed now tells another story. With that draw taken out again, the 300 seeds pass too |
+
+**`votesAreNotChasedWhileAllOfThemAreSlow` is tight, and the system is not at fault.** It demands over 40 commits in 2 s. Its eight writers move nearly in step and each commit takes about 350 ms, so
+the window holds five or six rounds: 40 to 49 commits over 150 seeds, and just 40 in three of them. Over the next 10 s every seed made 43.4 to 46.4 in each 2 s, and before these changes 43.4 to 46.6.
+Two other seeds exceed the bound on chases, with 5 and 10, where 62 did before. The test is unchanged.
