@@ -4,9 +4,9 @@
 
 In every overload the rate fell by a third to a half for a few seconds, and then came back by itself. We summed each kind of thread's processor time every second. In those seconds **the three servers' compilers
 took 5 to 6 of the 16 cores**, where a moment before they had taken one. The JVM's log showed why: dozens of methods were thrown away at their first meeting with a new case, such as a second class at a call
-or a branch never taken. Each had inlined so much that compiling it again took about 40 ms, and meanwhile it ran as slow, profiling code.
+or a branch never taken. Each had inlined so much that compiling it again took some 40 ms (from 60 compilations a second on 2.5 cores), and meanwhile it ran as slow, profiling code.
 
-A start is the same on a larger scale. Twelve seconds into the load, the compilers still took 7 cores. We expect a failover to be alike, as a follower has never run a leader's code.
+A start is the same on a larger scale. For the first six seconds of the load, their compilers took 5 to 7 cores. We expect a failover to be alike, as a follower has never run a leader's code.
 
 ## Options
 
@@ -16,7 +16,7 @@ A start is the same on a larger scale. Twelve seconds into the load, the compile
 |---|---|---|---|
 | Default | 131; 140 | 6; 8 | 2 |
 | No uncommon traps (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | 125 | 7 | 1 |
-| **Less inlining** (`FreqInlineSize=120`, `InlineSmallCode=1000`, `MaxInlineLevel=9`) | **54 to 65** | **2 to 4** | 8 |
+| **Less inlining** (`FreqInlineSize=120`, `InlineSmallCode=1000`, `MaxInlineLevel=9`) | **54 to 65** | **2 to 3** | 9, the later ones with other changes too |
 
 **Our first guess was the traps, and forbidding them did not help.** We suppose that overload also makes code hot that has hardly run, which then must be compiled either way. Smaller units make both kinds cheaper.
 

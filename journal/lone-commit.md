@@ -69,6 +69,10 @@ Followers' loops poll only when one group's urgent batches come in a row. A chai
 on 16 cores of quieter machines. On six cores PostgreSQL took 1.50 and 1.82 ms, the old code 2.34, and the new 1.72 in a run of 32 s half an hour later. When we came to run all three in turn, the host was withholding a sixth to
 two thirds as much time as it gave, and each took anything from 3 to 10 ms in no steady order.
 
+## On a quiet machine
+
+Two runs of 4 s on 16 cores took 0.59 and 0.61 ms to durability at the median, and PostgreSQL between them 1.05. The price was 7.5 busy server cores against its one, and our p99 was 2.8 and 3.9 ms against 1.4.
+
 ## What is left
 
 Two wake-ups of store threads, about 200 µs together, and 300 µs of three replicas syncing one disk. A commit on two groups is durable in one round, but takes about 0.3 ms longer, as its second batch mostly finds the log in

@@ -18,6 +18,8 @@ could not see, and we asked it two ways: by planting bugs, and by measuring cove
 | seeds 1 to 100,000, on `476c298` | 100,000 | 24,034,058 | 1,618,546 | 0 | |
 | seeds 1 to 100,100, on `5fe2273` | 100,100 | 26.9 million | 1.6 million | 7 | the bound on waiting: [shortcut](shortcut.md#what-100000-seeds-found) |
 | seeds 1 to 100,050, on `6d1141c` | 100,050 | 26.9 million | 1.6 million | 0 | |
+| seeds 1 to 100,000, on `b4d444a` | 100,000 | 26.9 million | 1.6 million | 3 | bugs 10 and 11 |
+| the same, on `f1c56eb` | 100,000 | 26,981,389 | 1,623,974 | 0 | |
 
 The last sweeps ran 8 seeds a second on each thread, each about 7.5 simulated seconds with 230 commits and 17 faults.
 
@@ -44,6 +46,9 @@ None gave a wrong answer. All cost progress.
    a round that a later one has overtaken. We had first blamed such an answer, and mending only that left the seed failing. `CutOffGatewayTest` pins both.
 9. **A shortcut was offered by a gateway whose feed stood still** (seed 55,535), as it was backing off from asking for it again. Each grant then waited for the main session's beat, lost its turn, and 66 commits overtook one transaction.
    The gateway now says so, and the process takes the long way. `ShortcutSessionTest` pins it. With both mended, the same 100,000 seeds passed on `64e6ed9`.
+10. **A turn that met a doubt lost its place** (seeds 9,273 and 41,109). The call waited for a beat to bring the doubt's end, while up to 46 commits passed it, and then began at the back. It now keeps its rank, and asks up to four times for
+    another turn, which brings a frame. With the mend, both seeds take another course from early on, so we also switched it on only just before the failure: both then passed. `ContentionTest` pins it.
+11. **A lane went on backing off after a broken path was bypassed** (seed 9,478). It repeated a part 1.1 s after later commits had got through, by when the seed's short retention had expired the id. `CommitsTest` pins it.
 
 One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 

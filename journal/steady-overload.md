@@ -7,7 +7,7 @@ time every second, at profiles, and at each process's window and stages twice a 
 
 1. **The compiler** took a third of the cores just as the overload began. [That has its own entry](compiler.md).
 2. **Some costs grew with the queue.**
-3. **The window hunted.** Under a constant offer of 40,000 a second, the rate swung between 11,000 and 25,000 every five seconds.
+3. **The window hunted.** Under a constant offer of 40,000 a second, the rate swung between 11,000 and 27,000 about every five seconds. We were switching the allowed queueing in those runs, but it also swung while that stood still.
 
 ## Costs that grow with the queue
 
@@ -20,10 +20,10 @@ time every second, at profiles, and at each process's window and stages twice a 
 The window opened by a quarter every 100 ms while attempts were quick. But its real cost comes a second later, as a **convoy**: staler snapshots lose, a loser's ticket holds off younger attempts, and those ask for turns. By then the
 windows were five times too wide. The convoy then took three quarters of a window that had been cut to its floor, and for two seconds hardly any new work went.
 
-| In that run, the seven services together | In flight | Awaiting turns | Commits a second, all processes |
+| In one run, the seven services together | In flight | Awaiting turns | Commits a second, all processes |
 |---|---|---|---|
-| At the top of a swing | 2,900 to 3,500 | 1,800 to 2,800 | 25,000 to 26,000 |
-| At the bottom | 700 to 900 | 1,500 to 2,900 | 11,000 to 12,000 |
+| At the top of a swing | 3,000 to 3,300 | 1,800 to 2,800 | 25,000 to 27,000 |
+| At the bottom | 700 to 1,050 | 1,500 to 2,900 | 11,000 to 12,000 |
 
 **One seed of the convoy is the hot berth.** A `hotMove` waits seconds for its entry, and all that time its ticket held a container and a slot in a yard, in the way of ordinary work.
 
@@ -42,7 +42,7 @@ These are all the runs on machines that did nothing else, each with 12 s of over
 
 A to D all have the cheaper compiler, ledger and sweeps. Latency was normal within 3 s in every run.
 
-- **A looked best on a busy machine, and was much the worst on a quiet one** (`Tolerance`, in `c36f8e8`). It kept the delay to that at which a tenth of attempts lose, and there was no convoy at all. But the hot berth's writers have windows too small to cut.
+- **A looked good on a busy machine, and was much the worst on a quiet one** (`Tolerance`, in `c36f8e8`). It kept the delay to that at which a tenth of attempts lose, which kept the convoy small. But the hot berth's writers have windows too small to cut.
   With less delay they made twice the commits, each dearer than an ordinary one, and kept the delay up. The services gave way by 5% a second, which is how fast they forget their best rate. That is our reading of the timelines; those runs had no probes.
 - **C** ([the patch](steady-overload/tries-without-a-turn.patch)) has a loser wait for a fresher view and try again, holding nothing. It made a quarter more attempts for the same goodput, as a key that a ticket holds is still held on the third try.
 - **D** leaves the other shares out of a first request, where turns are slow. In one pair of runs on a busy machine, the services had 140 to 380 calls awaiting turns, against 230 to 750 without it. It costs a call at most one more

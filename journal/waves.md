@@ -68,6 +68,9 @@ while the host stole 4 to 8 cores, so they show little. Stolen time counts as th
 **`storm` was slower in all four pairs, and in two more on 6 cores (57 and 50, for 59 and 88). We did not find why, and it needs a quiet host**, where it makes about 1,100. Switching the changes on and off within one run showed nothing
 (a median of 87 both ways). In whole runs it made 103 with both changes, 94 without gathering, 112 without putting writes off, and 164 with neither.
 
+**Later runs did not bear that out.** Side by side on a quiet machine, `storm` made 839 and 913 a second with the changes, 963 and 905 with them switched off, and 845 and 885 with the older code. On five starved cores each, it made 56 and 56
+with them, and 59 and 55 without. One pair of `moves` on the quiet machine gave 86,490 on 6.7 server cores with them, and 79,167 on 7.6 without. So they stay, on thin evidence either way.
+
 Switched within one run, gathering took the stores from 99 to 92 µs a commit at the same rate. [`Applying.java`](cost-of-a-commit/Applying.java), whose trees stay warm, took 3.3 to 3.7 µs with puts for 3.7 to 3.9, and 4.3 to 4.4 with patches for 4.6 to 4.8.
 
 ## What lost
