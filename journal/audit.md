@@ -67,6 +67,45 @@ The guarded update's object was never stocked, so its guard always failed, and t
 Seed 301 left 174 of 400 writers without a commit, just after a change to racing turns, where seed 202 had given each 4 to 7. Bodies ran as often for each commit as before, but the header changed hands a third as often.
 So we ran only the storm, on `074e27b` and `64e6ed9` side by side on five cores each: 1,343 and 1,384 commits, and nobody starved. The slowness was the machine's. That the same writers lost each time was ours, and is [mended](kept-places.md).
 
+## Refused by a gateway that had just started
+
+Seed 601 on `f1c56eb` broke "A planned change fails no transaction" 36 times. It was run once. Times are from the start of a rolling restart, whose first server is 3.
+
+| Time | What the record and the logs show |
+|---|---|
+| 0.1 s | Server 3 hands over its lead, and stops |
+| 1.0 s | The clients' links begin to stutter: one server's answers at a time are held back, for up to 1.2 s |
+| 2.84 and 2.93 s | Two processes have their last commits. Two others pause from 2.5 to 3.1 s, and two not at all |
+| 3.6 s | Server 3 listens again |
+| 3.85 to 4.00 s | The two call themselves disconnected, and refuse 17 and 19 calls: `UNAVAILABLE`, as server 3 "says: the gateway can reach no group's leader". The oldest had waited under 4.5 s of its 10 |
+| 3.99 and 4.00 s | Both commit again |
+
+Is the judge wrong not to excuse a stutter? No. The silence lasted about a second, the documents allow a refusal after 1.75 s without an answer from any gateway, and a working one was there. The record does not say which
+link was held when, nor which gateway a process used. So this is a guess, made without reading the code: the scout is welcomed by a gateway that is not ready, or that gateway's refusal is taken for the answer of all.
+Nor do we know whether it is new, as it needs a stall within a moment of a server's start. It is not mended.
+
+## The runs with pledges and referrals
+
+All on `f1c56eb`, with seven or eight cores each (507 had 16), at loads of 5 to 60 at their starts and ends. The host withheld 18 to 29% of their cores' time. They came before
+[the repeated runs](../docs/verification.md#repeated-after-the-last-fixes) of that commit, and are not in its sums.
+
+| Run | Faults | Commits | Result |
+|---|---|---|---|
+| seed 501 | kills, freezes, cuts, one-way cuts, drains | 35,135 | kept |
+| seed 502, rush, 6 clients | two rolling restarts, broken paths, new groups | 81,348 | kept, but nobody was referred |
+| seed 503, rush, 5 servers | freezes, cuts, kills, stranded groups, all cut apart, all killed | 36,670 | kept |
+| seed 504, rush, 6 clients | two rolling restarts, new groups | 81,145 | kept; gateways logged five times that they were referring |
+| seed 505, 5 replicas | freezes, cuts, bridges, old disks, all killed | 25,567 | kept; in one cut a share paused for 1.7 s |
+| seed 506, rush, 6 groups, 400 writers | freezes, cuts, kills, majorities lost | 43,704 | kept; each writer committed 3 to 6 times |
+| seed 507, rush, 8 clients, `--connect` | one rolling restart, by hand | 78,981 | kept, but with `--connect` failed calls are not judged |
+
+**Referrals are hard to see in an audit.** Cuts and stutters move the clients too, and the gateways' count of sessions seems to take in shortcuts. In seed 502 it stayed near 20, 4 and 3 for 45 s after a restart with no referral,
+while a path broke every 14 s. In seed 504 a restarted gateway once waited over 30 s for one, while groups were added. Perhaps those faults start the 15 s anew; we did not find out.
+Seed 507 had no faults of links. There the last gateway to restart was referred to after about 15 s, and the sessions went from 23, 15 and 1 to 17, 11 and 11 within ten more.
+A row would need the gateways' own counts, and a calm that the audit does not have, so none was added.
+
+**The pause of 1.7 s** came again in the repeat of seed 402, when a zone was cut off. The longest in the runs of `64e6ed9` was 0.9 s. No call failed for it, and we cannot tell the code from the busy machine.
+
 ## The runs with the stricter rules
 
 Each had five or six cores, at loads of 33 to 184 on 32.
@@ -91,6 +130,13 @@ Each had five or six cores, at loads of 33 to 184 on 32.
 |  | seed 307, rush, 5 replicas, TLS | 17,919 | kept, but never hot |
 | | torture, seed 305, 5 replicas | 9,565 | no anomaly |
 | | torture, seed 306, zones and changes | 16,997 | no anomaly |
+| `64e6ed9` | seed 201, rush | 55,456 | kept |
+|  | seed 301, TLS, 400 writers | 16,521 | kept |
+|  | seed 402, zones | 18,864 | kept |
+|  | seed 403, 5 replicas | 14,901 | kept |
+|  | seed 404, rush, 5 servers | 21,471 | kept |
+| | torture, seed 405, 5 replicas | 7,459 | no anomaly |
+| | torture, seed 406, zones and changes | 17,044 | no anomaly |
 
 ## The runs of the first release
 
