@@ -244,6 +244,18 @@ class ShortcutTest extends ClientStory {
         assertThat(leader.dialled).isEmpty();
     }
 
+    @Test
+    void aProcessThatItsShortcutStillAnswersHasLongerToReplaceAStalledMainSession() {
+        var call = rewriteSlot("!");
+        gateway.answering = false;
+
+        loop.passMillis(2_250);
+        assertThat(call).isNotDone();
+
+        loop.passMillis(1_250);
+        assertThat(done(call)).isInstanceOf(Outcome.Refused.class);
+    }
+
     private Attempt submitByShortcut(CompletableFuture<?> call) {
         leader.send(HINT, grantOf(askedOf(leader)));
         assertThat(call).isNotDone();

@@ -289,6 +289,16 @@ public final class Connection {
         health.onSignOfLife();
     }
 
+    /**
+     * Notes that a second session's gateway has answered a probe. The process is then not cut off, so if the main session has
+     * stalled, it gets its full time to find another before it refuses commits.
+     */
+    public void onAnsweredElsewhere() {
+        if (isUp()) {
+            health.onSignOfLife();
+        }
+    }
+
     void onDrained() {
         listener.onDrained();
     }

@@ -167,6 +167,7 @@ final class Shortcut implements Link.Listener {
             probe();
         } else if (message instanceof ToProcess.Pulse pulse) {
             probeOut = false;
+            owner.onPulse();
             ready = pulse.unavailable().isEmpty();
             if (!ready && !errands.isEmpty()) {
                 owner.onFailed(this, "it cannot reach some of the open shares");

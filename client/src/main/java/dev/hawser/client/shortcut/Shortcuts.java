@@ -119,9 +119,12 @@ public final class Shortcuts {
         List.copyOf(byAddress.values()).forEach(this::close);
     }
 
+    void onPulse() {
+        connection.onAnsweredElsewhere();
+    }
+
     void onAnswer(ToProcess message) {
         if (message instanceof ToProcess.Refused refused) {
-
             listener.onRefusedByShortcut(refused);
         } else {
             listener.onMessage(message);
