@@ -81,8 +81,11 @@ Seed 601 on `f1c56eb` broke "A planned change fails no transaction" 36 times. It
 | 3.99 and 4.00 s | Both commit again |
 
 Is the judge wrong not to excuse a stutter? No. The silence lasted about a second, the documents allow a refusal after 1.75 s without an answer from any gateway, and a working one was there. The record does not say which
-link was held when, nor which gateway a process used. So this is a guess, made without reading the code: the scout is welcomed by a gateway that is not ready, or that gateway's refusal is taken for the answer of all.
-Nor do we know whether it is new, as it needs a stall within a moment of a server's start. It is not mended.
+link was held when, nor which gateway a process used. Our guess, made without reading the code, was that the scout is welcomed by a gateway that is not ready, or that its refusal is taken for the answer of all.
+
+One who read the code found another cause: the main session had been silent for 1.75 s, the last commits had come by a shortcut, and a shortcut's answers did not count. Since `d442ee0` they do.
+On that commit seeds 601, 201 and 404 [kept every row](../docs/verification.md#repeated-after-the-last-fixes), run once each. In 601 the stutter began 1.3 s into the restart, against 1.0 s, and the machine was much quieter, so the
+same stall may not have come again. The audit has not shown why the two processes found no working gateway in that time.
 
 ## The runs with pledges and referrals
 
