@@ -20,6 +20,7 @@ could not see, and we asked it two ways: by planting bugs, and by measuring cove
 | seeds 1 to 100,050, on `6d1141c` | 100,050 | 26.9 million | 1.6 million | 0 | |
 | seeds 1 to 100,000, on `b4d444a` | 100,000 | 26.9 million | 1.6 million | 3 | bugs 10 and 11 |
 | the same, on `f1c56eb` | 100,000 | 26,981,389 | 1,623,974 | 0 | |
+| seeds 1 to 3,000, on `d442ee0` | 3,000 | 815,589 | 49,719 | 0 | |
 
 The last sweeps ran 8 seeds a second on each thread, each about 7.5 simulated seconds with 230 commits and 17 faults.
 
