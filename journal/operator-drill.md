@@ -144,6 +144,8 @@ None had a violation. `backup`, `jwks` and `upgrade` were not run again. The dri
 No transaction in a planned procedure waited over 1.1 s, so these runs met no slow spell as bad as the one that failed. It is the spells that we [made on purpose](slow-spells.md#measured) that show what the fix does.
 
 Last, `backup` and `jwks` were run on `64e6ed9`, side by side on five cores each. **Both failed**, with 5,343 and 14,387 failed transactions and no violation. Nearly all were refused in the load's first 45 s, before the procedure had begun,
-when five cores did not carry three cold servers and the benchmark. The backup was taken and was whole, but the drill stopped before its restore. Neither was run again.
+when five cores did not carry three cold servers and the benchmark. The backup was taken and was whole, but the drill stopped before its restore. Neither was run again on that code.
+
+On `d442ee0`, with 16 quiet cores each, `backup` and `jwks` passed with no transaction failed. So did `restart`. That is one run of each, and does not show that five cores would now do.
 
 Not carried out in any drill: anything across real machines, a real loss of power (the page cache survives here), and a rolling upgrade, as no two releases have the same formats yet.
