@@ -38,9 +38,9 @@ These are all the runs on machines that did nothing else, each with 12 s of over
 | A: less queueing while attempts lose | | 23.8; 20.6; 28.0 | 15.4; 15.1; 14.5 | **64, 74, 52%** |
 | B: a gentle opening, and convoys noticed sooner | side by side with C | 24.2; 21.9 | 20.8; 21.4 | 86, 98% |
 | C: B, and three tries without a turn in a convoy | | 24.4; 25.4 | 21.4; 21.8 | 88, 86% |
-| **D: B, and narrow first turns** | side by side | 20.8; 20.4; 22.0; 23.2 | 18.7; 19.3; 20.0; 19.7 | **90, 95, 91, 85%** |
+| **D: B, and narrow first turns** | side by side | 20.8; 20.4; 22.0; 23.2 | 18.7; 19.3; 20.0; 19.7 | **89.8, 95, 91, 85%** |
 
-A to D all have the cheaper compiler, ledger and sweeps. Latency was normal within 3 s in every run.
+A to D all have the cheaper compiler, ledger and sweeps. B and C ran with probes, and each later row has other changes of that day too. Latency was normal within 3 s in every run.
 
 - **A looked good on a busy machine, and was much the worst on a quiet one** (`Tolerance`, in `c36f8e8`). It kept the delay to that at which a tenth of attempts lose, which kept the convoy small. But the hot berth's writers have windows too small to cut.
   With less delay they made twice the commits, each dearer than an ordinary one, and kept the delay up. The services gave way by 5% a second, which is how fast they forget their best rate. That is our reading of the timelines; those runs had no probes.
@@ -50,5 +50,5 @@ A to D all have the cheaper compiler, ledger and sweeps. Latency was normal with
 
 ## The choice
 
-D. **It does not always reach 90%**: the first of its figures is 89.8. Its worst run is better than the old code's worst, but on the same day the two cannot be told apart, and none of D's was offered as much as the two old runs that sank.
+D. **It does not always reach 90%.** Its worst run is better than the old code's worst, but on the same day the two cannot be told apart, and none of D's was offered as much as the two old runs that sank.
 A dip of a fifth remains, for three to five seconds after the offer doubles. The hot berth's queues are longest then, and the first refusals begin.
