@@ -17,20 +17,23 @@
   </licenses>
 
   <modules>
-    <module>kernel</module>
-    <module>net</module>
-    <module>client</module>
-    <module>replication</module>
-    <module>server</module>
-    <module>testkit</module>
-    <module>launch</module>
-    <module>metrics</module>
-    <module>checker</module>
-    <module>simulation</module>
-    <module>torture</module>
-    <module>audit</module>
-    <module>bench</module>
-    <module>web</module>
+    <module>core/kernel</module>
+    <module>core/net</module>
+    <module>client/java</module>
+    <module>server/replication</module>
+    <module>server/cluster</module>
+    <module>server/store</module>
+    <module>server/gateway</module>
+    <module>server/host</module>
+    <module>server/launch</module>
+    <module>client/testkit</module>
+    <module>client/metrics</module>
+    <module>verify/checker</module>
+    <module>verify/simulation</module>
+    <module>verify/torture</module>
+    <module>verify/audit</module>
+    <module>verify/bench</module>
+    <module>verify/web</module>
     <module>cli</module>
   </modules>
 
@@ -61,6 +64,21 @@
       <dependency>
         <groupId>dev.hawser</groupId>
         <artifactId>hawser-replication</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -250,6 +268,24 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- mvn -Pquick: compiles without Error Prone and the format check, in a third of the time. -->
+      <id>quick</id>
+      <properties>
+        <spotless.check.skip>true</spotless.check.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <compilerArgs combine.self="override"/>
+              <proc>none</proc>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <!-- mvn -Prelease package: adds a sources jar and a Javadoc jar to every module. -->
       <id>release</id>

@@ -83,7 +83,7 @@ The random test also failed at first for a reason that was no breach of a promis
 Jazzer ran 1,049,537 inputs in 8 minutes against the decoders and whole sessions, with what the gateway lets through applied to a real group's state. It found nothing. Inputs were
 at most 1 KB, so it says nothing about huge ones. To run it:
 
-    mvn -pl server -am -Pfuzz test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
-    cd server/target
+    mvn -pl server/store -am -Pfuzz test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+    cd server/gateway/target
     java -cp "test-classes:classes:$(cat classpath)" com.code_intelligence.jazzer.Jazzer \
         --target_class=dev.hawser.server.gateway.WireFuzzer -max_total_time=60

@@ -47,7 +47,7 @@ server takes back its leaderships 5 s after it is ready, while its code is still
 
 ## The second drill, as a script
 
-[drill/](../drill/README.md) repeats this and the rest of the guide. Each server is installed from the archive and runs under the shipped unit, in namespaces with a systemd (252) of its own; `systemd-analyze verify` has no complaint.
+[drill/](../verify/drill/README.md) repeats this and the rest of the guide. Each server is installed from the archive and runs under the shipped unit, in namespaces with a systemd (252) of its own; `systemd-analyze verify` has no complaint.
 The load was `peak --scale 0.02`, with TLS. The machine was very busy, at load averages of 55 to 290 on 32 cores. *Own* means 16 cores that ran nothing else; *shared* means the 16 that carried all that load.
 
 | Part | Cores | Violations | Transactions that failed | |

@@ -25,8 +25,8 @@
       <outputDirectory>etc</outputDirectory>
     </fileSet>
     <fileSet>
-      <!-- It is there once web/build has run, as it does in the tests. -->
-      <directory>../web/console/dist</directory>
+      <!-- It is there once examples/console/build has run, as it does in the tests. -->
+      <directory>../examples/console/dist</directory>
       <outputDirectory>console</outputDirectory>
     </fileSet>
   </fileSets>

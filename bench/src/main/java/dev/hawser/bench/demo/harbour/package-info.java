@@ -1,8 +1,0 @@
-/**
- * The port behind {@code demo --serve}: one small enough to see whole in a browser, with its traffic, its auditor and
- * the planner console's files. {@code web/console/src/port/model.ts} declares the same records.
- */
-@NullMarked
-package dev.hawser.bench.demo.harbour;
-
-import org.jspecify.annotations.NullMarked;

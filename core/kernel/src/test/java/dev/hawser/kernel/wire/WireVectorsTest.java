@@ -1,0 +1,157 @@
+package dev.hawser.kernel.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Holds docs/wire-vectors.json to this encoding. The TypeScript client's tests hold that client to the same file. */
+class WireVectorsTest {
+    private static final Path VECTORS = Path.of("../../docs/wire-vectors.json");
+    private static final Path GENERATED = Path.of("target/wire-vectors.json");
+    private static final TxId ID = new TxId(3, 0xF123456789ABCDEFL, 5_000_000_000L);
+    private static final long TIME = (1L << 53) - 1;
+    private static final Key KEY = Key.of("a");
+    private static final Key OTHER = Key.of("b");
+    private static final byte[] OBJECT = Fields.of("n", new byte[] {5});
+    private static final Problem PROBLEM = new Problem(Problem.Code.TRY_ELSEWHERE, "Å ⚓");
+
+    @Test
+    void theSharedFileHoldsWhatThisCodeWrites() throws IOException {
+        String json = "{\n" + section("toGateway", toGateway()) + ",\n" + section("toProcess", toProcess()) + "\n}\n";
+        Files.writeString(GENERATED, json);
+
+        assertThat(Files.readString(VECTORS))
+                .as("If the format was meant to change, copy kernel/%s to docs/", GENERATED)
+                .isEqualToNormalizingNewlines(json);
+    }
+
+    @Test
+    void everyVectorIsReadBackAsItWasWritten() {
+        for (Message message : toGateway().values()) {
+            assertThat(ToGateway.read(new ByteReader(message.encode())).encode())
+                    .isEqualTo(message.encode());
+        }
+        for (Message message : toProcess().values()) {
+            assertThat(ToProcess.read(new ByteReader(message.encode())).encode())
+                    .isEqualTo(message.encode());
+        }
+    }
+
+    @Test
+    void everyKindOfMessageHasAVector() {
+        assertThat(kindsOf(toGateway())).containsExactlyInAnyOrder(ToGateway.class.getPermittedSubclasses());
+        assertThat(kindsOf(toProcess())).containsExactlyInAnyOrder(ToProcess.class.getPermittedSubclasses());
+    }
+
+    private static List<Class<?>> kindsOf(Map<String, Message> messages) {
+        return messages.values().stream().<Class<?>>map(Message::getClass).toList();
+    }
+
+    private static Map<String, Message> toGateway() {
+        List<Claim> claims = List.of(
+                new Claim(7, KEY, Claim.Mode.READ),
+                new Claim(7, OTHER, Claim.Mode.COMMUTE),
+                new Claim(300, new KeyRange(KEY, OTHER), Claim.Mode.WRITE));
+        Map<String, Message> messages = new LinkedHashMap<>();
+        messages.put("hello", new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)));
+        messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
+        messages.put("close", new ToGateway.Close(300));
+        messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
+        messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
+        messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 100, "move", claims));
+        messages.put("endTurn", new ToGateway.EndTurn(ID));
+        messages.put("resolve", new ToGateway.Resolve(3, ID));
+        messages.put("probe", new ToGateway.Probe(128));
+        messages.put("renew", new ToGateway.Renew("newer"));
+        messages.put("admin", new ToGateway.Admin(4, "status", "{}"));
+        messages.put("leave", new ToGateway.Leave());
+        messages.put("stay", new ToGateway.Stay());
+        messages.put("have", new ToGateway.Have(TIME));
+        messages.put("adopt", new ToGateway.Adopt(5, ID, -7));
+        return messages;
+    }
+
+    private static Attempt attemptWithEverything() {
+        List<Guard> guards = List.of(
+                new Guard.Presence(KEY, true),
+                new Guard.Matches(KEY, OBJECT),
+                new Guard.Between(KEY, Long.MIN_VALUE, 4));
+        List<Write> writes = new ArrayList<>(changes());
+        writes.add(new Write.PatchIfPresent(KEY, OBJECT));
+        writes.add(new Write.Append(KEY, OBJECT));
+        writes.add(new Write.Place(KEY, OTHER, Write.Where.AFTER, Key.of("c"), true));
+        writes.add(new Write.Unplace(KEY, OTHER));
+        var reading = new Part(7, List.of(KEY, new KeyRange(KEY, OTHER)), List.of(), List.of());
+        return new Attempt(ID, 2, 900, TIME, 1000, List.of(reading, new Part(300, List.of(), guards, writes)));
+    }
+
+    private static List<Change> changes() {
+        return List.of(
+                new Change.Put(KEY, OBJECT),
+                new Change.Delete(OTHER),
+                new Change.Patch(KEY, Fields.of("m", new byte[] {6})),
+                new Change.Add(OTHER, -300));
+    }
+
+    private static Map<String, Message> toProcess() {
+        var changes = new ByteWriter();
+        changes().forEach(change -> change.write(changes));
+        var entry = new ByteWriter().writeVarint(2000);
+        ID.write(entry);
+        Slice entries = Slice.of(entry.writeBytes(changes.toArray()).toArray());
+
+        Map<String, Message> messages = new LinkedHashMap<>();
+        messages.put("welcome", new ToProcess.Welcome(-42, 3, TIME, List.of("127.0.0.1:7400")));
+        messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));
+        messages.put("failed", new ToProcess.Failed(1, PROBLEM));
+        messages.put("opened", new ToProcess.Opened(1, List.of(7, 300)));
+        messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
+        messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
+        messages.put("frameEnd", new ToProcess.FrameEnd(TIME, 128));
+        messages.put("committed", new ToProcess.Committed(ID, 2, TIME));
+        messages.put("denied", new ToProcess.Denied(ID, 2, 900, new Denial(Denial.Reason.IMPOSSIBLE_TIME, 7, KEY)));
+        messages.put("refused", new ToProcess.Refused(ID, 2, PROBLEM));
+        messages.put("turnGranted", new ToProcess.TurnGranted(ID, 2, Long.MAX_VALUE));
+        messages.put("resolved", new ToProcess.Resolved(3, ToProcess.Resolution.EXPIRED, 0));
+        messages.put("pulse", new ToProcess.Pulse(128, TIME, List.of(300)));
+        messages.put("adminReply", new ToProcess.AdminReply(4, "{}"));
+        messages.put("closing", new ToProcess.Closing());
+        messages.put("referral", new ToProcess.Referral(List.of("127.0.0.1:7400")));
+        messages.put("gateways", new ToProcess.Gateways(List.of("127.0.0.1:7400")));
+        messages.put("adopted", new ToProcess.Adopted(5));
+        messages.put("hotKey", new ToProcess.HotKey(7, KEY, "127.0.0.1:7400"));
+        return messages;
+    }
+
+    private static String section(String title, Map<String, Message> messages) {
+        return messages.entrySet().stream()
+                .map(vector -> "    \"%s\": \"%s\""
+                        .formatted(
+                                vector.getKey(),
+                                HexFormat.of().formatHex(vector.getValue().encode())))
+                .collect(Collectors.joining(",\n", "  \"" + title + "\": {\n", "\n  }"));
+    }
+}

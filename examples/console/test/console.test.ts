@@ -1,0 +1,119 @@
+import { fileURLToPath } from 'node:url';
+import type { Browser } from 'playwright-core';
+import { afterAll, afterEach, beforeAll, expect, test } from 'vitest';
+import { JavaProgram } from '../../../verify/web/testing/java.js';
+import { launchBrowser, Planner } from './planner.js';
+
+// The simulated traffic runs throughout, but leaves these two shares to planners.
+const CUSTOMS = 'port/customs';
+const RAIL = 'port/rail';
+
+let demo: JavaProgram;
+let browser: Browser;
+let ada: Planner;
+let bo: Planner;
+
+beforeAll(async () => {
+  const files = fileURLToPath(new URL('../dist', import.meta.url));
+  demo = new JavaProgram('DemoFixture', ['--serve', '--port', '0'], [`-Dhawser.console=${files}`]);
+  browser = await launchBrowser();
+  const address = await demo.read(/console is at (\S+)/);
+  [ada, bo] = await Promise.all([Planner.sitDown(browser, address, 'Ada'), Planner.sitDown(browser, address, 'Bo')]);
+});
+
+afterEach(() => expect([...ada.errors, ...bo.errors]).toEqual([]));
+
+afterAll(async () => {
+  await Promise.all([ada?.leave(), bo?.leave()]);
+  await Promise.all([browser?.close(), demo.stop()]);
+});
+
+test('the map and the schedule move by themselves, and the cluster panel fills in', async () => {
+  const [yard, schedule] = [await ada.boxesIn('port/yard'), await ada.page.locator('.crane ol').first().innerText()];
+
+  await expect.poll(() => ada.boxesIn('port/yard')).not.toEqual(yard);
+  await expect.poll(() => ada.page.locator('.crane ol').first().innerText()).not.toBe(schedule);
+  await expect.poll(() => ada.page.locator('.servers [data-health=ready]:has(em)').count()).toBe(3);
+  await expect
+    .poll(() => ada.page.locator('.trend b').allInnerTexts())
+    .toEqual(Array(2).fill(expect.stringMatching(/^[1-9]/)));
+  await expect.poll(() => ada.page.locator('.hot').innerText()).toContain('manifest/revision');
+});
+
+test('a move between shares is pending, then confirmed, and seen on the other page', async () => {
+  const [from, number] = [...(await ada.boxesIn(CUSTOMS))][0]!;
+  const to = (await ada.emptyPlacesIn(RAIL))[0]!;
+
+  await ada.carry(from, to);
+  ada.link.hold('toGateway');
+  await ada.drop();
+  await expect.poll(() => ada.lastMove()).toContain(`${number} Pending`);
+  expect(await ada.page.locator('.box.pending').getAttribute('data-number')).toBe(number);
+  expect((await bo.boxesIn(CUSTOMS)).get(from)).toBe(number);
+  ada.link.heal();
+
+  await expect.poll(() => ada.lastMove()).toContain(`${number} Confirmed`);
+  await expect.poll(async () => (await bo.boxesIn(RAIL)).get(to)).toBe(number);
+});
+
+test('of two pages that race for one slot, one wins and the other is told who did', async () => {
+  const boxes = [...(await ada.boxesIn(CUSTOMS))];
+  const to = (await ada.emptyPlacesIn(RAIL))[0]!;
+  const racers = [
+    { planner: ada, name: 'Ada', from: boxes[0]![0], number: boxes[0]![1] },
+    { planner: bo, name: 'Bo', from: boxes[1]![0], number: boxes[1]![1] },
+  ];
+  const lastMoves = () => Promise.all(racers.map(({ planner }) => planner.lastMove()));
+
+  // Both attempts are made on snapshots in which the slot is empty, before the cluster sees either.
+  await Promise.all(racers.map(({ planner, from }) => planner.carry(from, to)));
+  for (const { planner } of racers) planner.link.hold('toGateway');
+  await Promise.all(racers.map(({ planner }) => planner.drop()));
+  await expect.poll(lastMoves).toEqual(racers.map(({ number }) => expect.stringContaining(`${number} Pending`)));
+  for (const { planner } of racers) planner.link.heal();
+  await expect.poll(async () => (await lastMoves()).join()).not.toContain('Pending');
+
+  const [winner, loser] = (await ada.lastMove()).includes('Confirmed') ? racers : racers.toReversed();
+  expect(await winner!.planner.lastMove()).toContain('Confirmed');
+  expect(await loser!.planner.lastMove()).toMatch(
+    new RegExp(`Rolled back.* is taken: ${winner!.name} put ${winner!.number}`),
+  );
+  for (const { planner } of racers) {
+    expect((await planner.boxesIn(RAIL)).get(to)).toBe(winner!.number);
+    expect((await planner.boxesIn(CUSTOMS)).get(loser!.from)).toBe(loser!.number);
+  }
+});
+
+test('cut off, a page shows its age and refuses moves, and then catches up', async () => {
+  const [mine, theirs] = [...(await ada.boxesIn(CUSTOMS))];
+  const [here, there] = await ada.emptyPlacesIn(RAIL);
+  const banner = ada.page.getByRole('alert');
+  const shownAge = async () => parseFloat(await banner.locator('time').innerText());
+
+  ada.link.cut();
+  await bo.move(theirs![0], there!);
+  await expect.poll(() => bo.lastMove()).toContain(`${theirs![1]} Confirmed`);
+  expect(await banner.innerText()).toContain('Cut off');
+  await expect.poll(shownAge).toBeGreaterThan(await shownAge());
+  await ada.move(mine![0], here!);
+  await expect.poll(() => ada.lastMove()).toMatch(/Refused.*cut off/);
+  expect((await ada.boxesIn(RAIL)).has(there!)).toBe(false);
+
+  ada.link.heal();
+  await banner.waitFor({ state: 'detached' });
+  await expect.poll(async () => (await ada.boxesIn(RAIL)).get(there!)).toBe(theirs![1]);
+  expect((await ada.boxesIn(CUSTOMS)).get(mine![0])).toBe(mine![1]);
+});
+
+test('the button cuts a page off too', async () => {
+  await bo.page.getByRole('button', { name: 'Pull the cable' }).click();
+  await bo.page.getByRole('alert').waitFor();
+  await bo.page.getByRole('button', { name: 'Plug back in' }).click();
+  await bo.page.getByRole('alert').waitFor({ state: 'detached' });
+});
+
+test("the demo's auditor has found every container in exactly one slot throughout", async () => {
+  demo.skipOutput();
+  expect(await demo.read(/(FAILED.*|every container was in exactly one slot)/)).not.toContain('FAILED');
+  expect(demo.output).not.toMatch(/failed/i);
+});

@@ -1,0 +1,88 @@
+import { existsSync } from 'node:fs';
+import { delimiter, join } from 'node:path';
+import { type Browser, chromium, type Page } from 'playwright-core';
+import { Proxy } from '../../../verify/web/testing/proxy.js';
+
+export function launchBrowser(): Promise<Browser> {
+  const folders = (process.env.PATH ?? '').split(delimiter);
+  const onPath = ['chromium', 'chromium-browser', 'google-chrome'].flatMap((name) =>
+    folders.map((it) => join(it, name)),
+  );
+  const executablePath = process.env.CHROMIUM ?? onPath.find((file) => existsSync(file));
+  if (!executablePath) throw new Error('These tests need Chromium on the PATH, or named by $CHROMIUM.');
+  return chromium.launch({ executablePath, args: ['--disable-gpu', '--disable-quic'] });
+}
+
+/** A person at a console, whose link to the cluster passes through a proxy. A place is a share, a space and a slot. */
+export class Planner {
+  readonly errors: Error[] = [];
+
+  private constructor(
+    readonly page: Page,
+    readonly link: Proxy,
+  ) {
+    page.on('pageerror', (error) => this.errors.push(error));
+  }
+
+  static async sitDown(browser: Browser, address: string, name: string, deviceScaleFactor = 1): Promise<Planner> {
+    const { gateways } = await (await fetch(`${address}config.json`)).json();
+    const page = await browser.newPage({
+      viewport: { width: 1440, height: 900 },
+      deviceScaleFactor,
+      reducedMotion: 'reduce',
+    });
+    const planner = new Planner(page, await Proxy.to(gateways[0]));
+    await page.route('**/config.json', (route) => route.fulfill({ json: { gateways: [planner.link.address] } }));
+    await page.goto(`${address}?planner=${name}`);
+    await page.locator('.box').first().waitFor({ timeout: 60_000 });
+    return planner;
+  }
+
+  /** Returns the containers of a share by their places, as the page's snapshot has them. */
+  async boxesIn(share: string): Promise<Map<string, string>> {
+    const boxes = this.page.locator(`.box[data-place^="${share}"]`);
+    return new Map(
+      await boxes.evaluateAll((all) => all.map(({ dataset }) => [dataset.place!, dataset.number!] as const)),
+    );
+  }
+
+  async emptyPlacesIn(share: string): Promise<string[]> {
+    const slots = await this.page
+      .locator(`[data-share="${share}"] .slot`)
+      .evaluateAll((all) => all.map((it) => it.dataset.slot));
+    const boxes = await this.boxesIn(share);
+    return slots.map((slot) => `${share} ${slot}`).filter((place) => !boxes.has(place));
+  }
+
+  async carry(from: string, to: string): Promise<void> {
+    await this.#pointAt(from);
+    await this.page.mouse.down();
+    await this.#pointAt(to);
+  }
+
+  drop(): Promise<void> {
+    return this.page.mouse.up();
+  }
+
+  async move(from: string, to: string): Promise<void> {
+    await this.carry(from, to);
+    await this.drop();
+  }
+
+  async lastMove(): Promise<string> {
+    return (await this.page.locator('.moves li').first().innerText()).replace(/\s+/g, ' ');
+  }
+
+  async leave(): Promise<void> {
+    await this.page.close();
+    this.link.close();
+  }
+
+  async #pointAt(place: string): Promise<void> {
+    const [share, slot] = place.split(' ');
+    const { x, y, width, height } = (await this.page
+      .locator(`[data-share="${share}"] [data-slot="${slot}"]`)
+      .boundingBox())!;
+    await this.page.mouse.move(x + width / 2, y + height / 2, { steps: 2 });
+  }
+}
