@@ -14,7 +14,7 @@ public sealed interface Outcome<T extends @Nullable Object> {
     /**
      * Returns the body's value if the transaction committed.
      *
-     * @throws AbortedException if it was aborted
+     * @throws TransactionAbortedException if it was aborted
      * @throws RefusedException if it was refused
      * @throws OutcomeUnknownException if it may have committed
      */
@@ -51,7 +51,7 @@ public sealed interface Outcome<T extends @Nullable Object> {
             @Nullable Conflict conflict) implements Outcome<T> {
         @Override
         public T orThrow() {
-            throw new AbortedException(id, reason, attempts, conflict);
+            throw new TransactionAbortedException(id, reason, attempts, conflict);
         }
     }
 

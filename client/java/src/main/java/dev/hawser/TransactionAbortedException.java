@@ -3,14 +3,14 @@ package dev.hawser;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction was {@linkplain Outcome.Aborted aborted}. Nothing of it was applied. */
-public final class AbortedException extends HawserException {
+public final class TransactionAbortedException extends HawserException {
     private static final long serialVersionUID = 1;
 
     private final transient TransactionId id;
     private final AbortReason reason;
     private final transient @Nullable Conflict conflict;
 
-    AbortedException(TransactionId id, AbortReason reason, int attempts, @Nullable Conflict conflict) {
+    TransactionAbortedException(TransactionId id, AbortReason reason, int attempts, @Nullable Conflict conflict) {
         super("Transaction " + id + " was aborted in attempt " + attempts + ": " + reason
                 + (conflict == null ? "" : " " + conflict));
         this.id = id;
