@@ -48,8 +48,13 @@ export interface Unknown {
 
 export type Outcome<T> = Committed<T> | Aborted | Refused | Unknown;
 
-/** `committed` and `aborted` are final. `expired` means forgotten, and `unknown` that the cluster did not answer. */
+/**
+ * - `committed`: it committed its writes. This is final.
+ * - `nothingWritten`: it has changed nothing, and never will. It may have failed, or have committed without writing, which leaves no record. This is final.
+ * - `expired`: it is older than the cluster's memory of outcomes.
+ * - `unknown`: the cluster did not answer. Ask again.
+ */
 export type Resolution =
-  { readonly status: 'committed'; readonly time: number } | { readonly status: 'aborted' | 'expired' | 'unknown' };
+  { readonly status: 'committed'; readonly time: number } | { readonly status: 'nothingWritten' | 'expired' | 'unknown' };
 
 export const refused = (reason: RefusalReason, message: string): Refused => ({ status: 'refused', reason, message });

@@ -79,7 +79,7 @@ test('a commit whose answer is lost is sent again, and applied once', async () =
 
 test.for([
   { lost: 'toProcess', status: 'committed', count: 1 },
-  { lost: 'toGateway', status: 'aborted', count: 0 },
+  { lost: 'toGateway', status: 'nothingWritten', count: 0 },
 ] as const)('an unknown outcome resolves to $status if what went $lost was lost', async ({ lost, status, count }) => {
   const [[hawser, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
   const [counter] = [(await hawser.create(lost)).counter('count'), await other.open(lost)];
@@ -98,6 +98,15 @@ test.for([
   expect(await hawser.transact((tx) => counter.get(tx))).toBe(count);
 });
 
+test('a commit that only read is resolved as having written nothing, and not as aborted', async () => {
+  const hawser = await cluster.connect();
+  const counter = (await hawser.create('onlyRead')).counter('count');
+  const id = hawser.newTransactionId();
+
+  expect(await hawser.tryTransact((tx) => counter.get(tx), { id })).toMatchObject({ status: 'committed' });
+  expect(await hawser.resolve(id)).toEqual({ status: 'nothingWritten' });
+});
+
 test('an id serves once, and not after it has been resolved', async () => {
   const hawser = await cluster.connect();
   const numbers = await numbersIn(hawser, 'ids');
@@ -106,7 +115,7 @@ test('an id serves once, and not after it has been resolved', async () => {
 
   expect(await run(used)).toMatchObject({ status: 'committed' });
   expect(await run(used)).toMatchObject({ status: 'refused', reason: 'invalid' });
-  expect(await hawser.resolve(fenced)).toEqual({ status: 'aborted' });
+  expect(await hawser.resolve(fenced)).toEqual({ status: 'nothingWritten' });
   expect(await run(fenced)).toMatchObject({ status: 'aborted', reason: 'fenced' });
 });
 

@@ -28,7 +28,7 @@ const DENIALS = [
   'tooMuchWork',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
-const RESOLUTIONS = ['committed', 'aborted', 'expired'] as const;
+const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;
 
 export interface Problem {
   readonly code: (typeof PROBLEMS)[number];

@@ -37,7 +37,7 @@ export async function move({ hawser, planner }: Port, order: Order, report: (pro
       report({ status: 'pending', detail: 'The answer was lost. Finding out what happened' });
       const status = await settle(hawser, outcome.id);
       if (status === 'committed') return report(committed('It had committed before the link broke'));
-      if (status === 'aborted')
+      if (status === 'nothingWritten')
         return report({ status: 'rolledBack', detail: 'The link broke before it could commit' });
       return report({ status: 'unknown', detail: 'The cluster no longer remembers. See the map' });
     }

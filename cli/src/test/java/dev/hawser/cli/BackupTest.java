@@ -126,7 +126,7 @@ class BackupTest {
             List<String> taken = hawser.transact(tx -> List.of(log.take(tx), log.take(tx), log.take(tx)));
             assertThat(taken).containsExactly("first", "second", "third");
             assertThat(hawser.resolve(committed)).isInstanceOf(Resolution.Expired.class);
-            assertThat(hawser.resolve(hawser.newTransactionId())).isInstanceOf(Resolution.Aborted.class);
+            assertThat(hawser.resolve(hawser.newTransactionId())).isInstanceOf(Resolution.NothingWritten.class);
         }
     }
 

@@ -137,7 +137,7 @@ public interface Hawser extends AutoCloseable {
     TransactionId newTransactionId();
 
     /**
-     * Finds out what became of a transaction of any process, also one that has died. If it has not committed, this makes
+     * Finds out what became of a transaction of any process, also one that has died. If it has written nothing, this makes
      * sure that it never will. Blocks; at the deadline the answer is {@link Resolution.Unknown}.
      */
     Resolution resolve(TransactionId id);

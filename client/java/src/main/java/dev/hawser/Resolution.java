@@ -1,12 +1,15 @@
 package dev.hawser;
 
-/** What {@link Hawser#resolve} found out. Committed and aborted are final, and every process gets the same answer. */
+/** What {@link Hawser#resolve} found out. The first two answers are final, and every process gets the same one. */
 public sealed interface Resolution {
-    /** It committed, at this time. */
+    /** It committed its writes, at this time. */
     record Committed(long time) implements Resolution {}
 
-    /** It was not applied, and now never will be. A transaction that only read leaves no record, so it gets this too. */
-    record Aborted() implements Resolution {}
+    /**
+     * It has changed nothing, and now never will, so running the work again is safe. This says no more than that: it may have
+     * been aborted, refused or never sent, or it may have committed without writing, which leaves no record.
+     */
+    record NothingWritten() implements Resolution {}
 
     /** It is older than the cluster's memory of outcomes. It may or may not have committed, but cannot any more. */
     record Expired() implements Resolution {}

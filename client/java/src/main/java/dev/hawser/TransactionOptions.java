@@ -47,7 +47,8 @@ public final class TransactionOptions {
 
     /**
      * Uses an id from {@link Hawser#newTransactionId}. One id serves one transaction: of all that are run with it, in any
-     * process, at most one commits, and the others are refused as {@link RefusalReason#INVALID}.
+     * process, at most one writes, and the others that try to are refused as {@link RefusalReason#INVALID}. A use that
+     * only reads leaves no record, so other processes do not learn of it.
      *
      * <p>An id from this connection costs nothing. For any other, the cluster is first asked for its sole use, which like
      * {@link Hawser#resolve} takes an answer from every group.

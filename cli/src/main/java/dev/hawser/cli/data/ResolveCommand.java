@@ -14,12 +14,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "resolve",
         header = "Find out what became of a transaction.",
-        description = "If it has not committed, this makes sure that it never will.",
+        description = "If it has written nothing, this makes sure that it never will.",
         exitCodeListHeading = "%nExit status:%n",
-        exitCodeList = {"0:committed", "3:aborted", "4:expired", "5:still unknown"})
+        exitCodeList = {"0:committed", "3:nothing written", "4:expired", "5:still unknown"})
 public final class ResolveCommand extends PrintingCommand {
     private static final int COMMITTED = 0;
-    private static final int ABORTED = 3;
+    private static final int NOTHING_WRITTEN = 3;
     private static final int EXPIRED = 4;
     private static final int UNKNOWN = 5;
 
@@ -37,8 +37,9 @@ public final class ResolveCommand extends PrintingCommand {
             if (resolution instanceof Resolution.Committed committed) {
                 return report(COMMITTED, "committed at time " + committed.time());
             }
-            if (resolution instanceof Resolution.Aborted) {
-                return report(ABORTED, "aborted: it was not applied, and never will be");
+            if (resolution instanceof Resolution.NothingWritten) {
+                return report(
+                        NOTHING_WRITTEN, "nothing written: it failed or only read, and can no longer change anything");
             }
             if (resolution instanceof Resolution.Expired) {
                 return report(EXPIRED, "expired: it is too old for the cluster to remember, so look at the data");

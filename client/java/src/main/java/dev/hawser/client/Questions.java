@@ -92,7 +92,7 @@ final class Questions {
     private static Resolution toResolution(ToProcess.Resolved reply) {
         return switch (reply.resolution()) {
             case COMMITTED -> new Resolution.Committed(reply.time());
-            case ABORTED -> new Resolution.Aborted();
+            case NOTHING_WRITTEN -> new Resolution.NothingWritten();
             case EXPIRED -> new Resolution.Expired();
         };
     }

@@ -171,7 +171,7 @@ class SamplesTest {
         Resolution resolution = settle(hawser, TransactionId.parse(Files.readString(pending)));
 
         assertThat(resolution).isInstanceOf(Resolution.Committed.class);
-        assertThat(settle(hawser, hawser.newTransactionId())).isEqualTo(new Resolution.Aborted());
+        assertThat(settle(hawser, hawser.newTransactionId())).isEqualTo(new Resolution.NothingWritten());
     }
 
     @Test

@@ -202,7 +202,8 @@ public sealed interface ToProcess extends Message {
     /** What became of an id. */
     enum Resolution {
         COMMITTED,
-        ABORTED,
+        /** No group has a commit of it, and none will. That is so too for a transaction that committed but only read. */
+        NOTHING_WRITTEN,
         EXPIRED
     }
 

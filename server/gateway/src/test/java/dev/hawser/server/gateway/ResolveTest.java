@@ -38,7 +38,7 @@ class ResolveTest {
         assertThat(scene.second.take(ToGroup.Fence.class)).hasSize(2);
 
         find(scene.second, Finding.NOTHING);
-        assertThat(process.takeOne(Resolved.class).resolution()).isEqualTo(Resolution.ABORTED);
+        assertThat(process.takeOne(Resolved.class).resolution()).isEqualTo(Resolution.NOTHING_WRITTEN);
     }
 
     @Test

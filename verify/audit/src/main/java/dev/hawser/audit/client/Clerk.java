@@ -73,7 +73,7 @@ final class Clerk {
         if (resolution instanceof Resolution.Committed committed) {
             result = Result.COMMITTED;
             time = committed.time();
-        } else if (resolution instanceof Resolution.Aborted) {
+        } else if (resolution instanceof Resolution.NothingWritten) {
             result = Result.ABORTED;
         } else if (resolution instanceof Resolution.Expired) {
             result = Result.EXPIRED;

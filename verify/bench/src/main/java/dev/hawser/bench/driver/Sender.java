@@ -180,7 +180,7 @@ final class Sender {
 
         private void resolve(TransactionId id) {
             actor.hawser().resolveAsync(id).whenComplete((resolution, failure) -> {
-                if (resolution instanceof Resolution.Committed || resolution instanceof Resolution.Aborted) {
+                if (resolution instanceof Resolution.Committed || resolution instanceof Resolution.NothingWritten) {
                     measurements.note(Figure.RESOLVED_UNKNOWNS, 1);
                     settle(resolution instanceof Resolution.Committed);
                 } else if (resolution instanceof Resolution.Expired) {

@@ -183,7 +183,7 @@ public final class Job {
         if (resolution instanceof Resolution.Committed committed) {
             answer = Fate.COMMITTED;
             commitTime = committed.time();
-        } else if (resolution instanceof Resolution.Aborted) {
+        } else if (resolution instanceof Resolution.NothingWritten) {
             answer = Fate.ABORTED;
         } else if (resolution instanceof Resolution.Expired) {
             Violation.require(

@@ -38,7 +38,7 @@ class PileOfUnknownsTest {
                 .map(hawser::resolveAsync)
                 .toList();
         for (CompletableFuture<Resolution> answer : answers) {
-            assertThat(story.await(answer)).isInstanceOf(Resolution.Aborted.class);
+            assertThat(story.await(answer)).isInstanceOf(Resolution.NothingWritten.class);
         }
         return (story.cluster.timeline().nowMicros() - startMicros) / 1_000;
     }

@@ -39,6 +39,15 @@ class ReusedIdTest {
     }
 
     @Test
+    void aCommitThatOnlyReadIsResolvedAsHavingWrittenNothing() {
+        SharedCounter counter = first.share("share0").counter("read");
+
+        assertThat(story.await(first.hawser().transactAsync(sameId, counter::get)))
+                .isInstanceOf(Outcome.Committed.class);
+        assertThat(story.await(second.hawser().resolveAsync(id))).isEqualTo(new Resolution.NothingWritten());
+    }
+
+    @Test
     void aSecondUseIsRefusedEvenInOtherGroups() {
         assertThat(story.await(count(first, "share1"))).isInstanceOf(Outcome.Committed.class);
 
@@ -78,7 +87,7 @@ class ReusedIdTest {
 
     @Test
     void aResolvedIdCannotBeAdopted() {
-        assertThat(story.await(first.hawser().resolveAsync(id))).isEqualTo(new Resolution.Aborted());
+        assertThat(story.await(first.hawser().resolveAsync(id))).isEqualTo(new Resolution.NothingWritten());
 
         assertRefused(count(second, "share0"));
     }
@@ -88,7 +97,7 @@ class ReusedIdTest {
         Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
         var adopter = count(second, "share1");
         story.passMillis(200);
-        assertThat(story.await(first.hawser().resolveAsync(id))).isEqualTo(new Resolution.Aborted());
+        assertThat(story.await(first.hawser().resolveAsync(id))).isEqualTo(new Resolution.NothingWritten());
         mend.run();
 
         assertThat(story.await(adopter)).isInstanceOf(Outcome.Aborted.class);

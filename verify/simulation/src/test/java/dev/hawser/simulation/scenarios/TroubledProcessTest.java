@@ -40,7 +40,7 @@ class TroubledProcessTest {
         assertThat(troubled.hawser().snapshot().age()).isGreaterThan(Duration.ofMillis(1_900));
         assertThat(story.await(sentInVain.ended()).outcome()).isInstanceOf(Outcome.Unknown.class);
 
-        assertThat(story.await(sentInVain.resolveFrom(healthy))).isInstanceOf(Resolution.Aborted.class);
+        assertThat(story.await(sentInVain.resolveFrom(healthy))).isInstanceOf(Resolution.NothingWritten.class);
         mend.run();
         story.recoverAndJudge(troubled, healthy);
     }
@@ -50,7 +50,7 @@ class TroubledProcessTest {
         Runnable mend = story.cluster.network().cut(troubled.name()::equals, host -> true);
         Job overtaken = story.startAppending(troubled, lists);
 
-        assertThat(story.await(overtaken.resolveFrom(healthy))).isInstanceOf(Resolution.Aborted.class);
+        assertThat(story.await(overtaken.resolveFrom(healthy))).isInstanceOf(Resolution.NothingWritten.class);
         mend.run();
 
         assertThat(story.await(overtaken.ended()).outcome())

@@ -81,7 +81,7 @@ public final class Witness {
     private static Fate fateOf(Resolution resolution) {
         if (resolution instanceof Resolution.Committed) {
             return Fate.COMMITTED;
-        } else if (resolution instanceof Resolution.Aborted) {
+        } else if (resolution instanceof Resolution.NothingWritten) {
             return Fate.ABORTED;
         }
         return resolution instanceof Resolution.Expired ? Fate.EXPIRED : Fate.UNKNOWN;

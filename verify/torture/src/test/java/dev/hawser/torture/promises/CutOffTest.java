@@ -58,11 +58,11 @@ class CutOffTest {
         line.forward().shut();
         Outcome<?> outcome = await(crane.runAsync(BRIEFLY, tallies::raise));
         assertThat(outcome).isInstanceOf(Outcome.Unknown.class);
-        assertThat(office.resolve(outcome.id())).isEqualTo(new Resolution.Aborted());
+        assertThat(office.resolve(outcome.id())).isEqualTo(new Resolution.NothingWritten());
 
         line.forward().open();
 
-        assertThat(crane.resolve(outcome.id())).isEqualTo(new Resolution.Aborted());
+        assertThat(crane.resolve(outcome.id())).isEqualTo(new Resolution.NothingWritten());
         assertThat(transact(crane, tallies::read)).isEqualTo(tallies.all(0));
     }
 

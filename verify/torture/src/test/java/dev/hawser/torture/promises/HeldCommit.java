@@ -66,7 +66,7 @@ final class HeldCommit {
         Resolution resolution = observer.resolve(id);
         long applied = resolution instanceof Resolution.Committed ? 1 : 0;
         if (applied == 0) {
-            assertThat(resolution).isEqualTo(new Resolution.Aborted());
+            assertThat(resolution).isEqualTo(new Resolution.NothingWritten());
             assertThat(step.isPastThePointOfNoReturn())
                     .as("aborted after every group's yes")
                     .isFalse();

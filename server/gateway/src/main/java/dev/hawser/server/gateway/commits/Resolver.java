@@ -26,7 +26,7 @@ import java.util.TreeSet;
  * so a pile takes a few rounds however slow those are, and the groups keep room for the commits that follow it.
  *
  * <p>An adoption goes the same way, but its fences let the adopter's attempts through. It succeeds where a resolution
- * would say <em>aborted</em>.
+ * would say <em>nothing written</em>.
  */
 public final class Resolver {
     private static final long REPEAT_MICROS = Micros.ofMillis(200);
@@ -68,7 +68,7 @@ public final class Resolver {
     public void adopt(TxId id, long adopter, Answer<Boolean> answer) {
         inquire(
                 new Question(id, adopter),
-                Answer.of(outcome -> answer.accept(outcome.resolution() == Resolution.ABORTED), answer::fail));
+                Answer.of(outcome -> answer.accept(outcome.resolution() == Resolution.NOTHING_WRITTEN), answer::fail));
     }
 
     private void inquire(Question question, Answer<Outcome> answer) {
@@ -154,7 +154,7 @@ public final class Resolver {
             if (fenced.finding() == ToLane.Finding.COMMITTED) {
                 conclude(new Outcome(Resolution.COMMITTED, fenced.time()));
             } else if (fenced.finding() == ToLane.Finding.TAKEN) {
-                // Only an adopter hears this, and to it any answer but "aborted" is a no.
+                // Only an adopter hears this, and to it any answer but "nothing written" is a no.
                 conclude(new Outcome(Resolution.EXPIRED, 0));
             } else {
                 anyExpired |= fenced.finding() == ToLane.Finding.EXPIRED;
@@ -187,7 +187,7 @@ public final class Resolver {
 
         private void concludeIfSettled() {
             if (unsettled.isEmpty()) {
-                conclude(new Outcome(anyExpired ? Resolution.EXPIRED : Resolution.ABORTED, 0));
+                conclude(new Outcome(anyExpired ? Resolution.EXPIRED : Resolution.NOTHING_WRITTEN, 0));
             }
         }
 
