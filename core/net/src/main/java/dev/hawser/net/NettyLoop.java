@@ -86,15 +86,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void stayAwake(long micros) {
-        Vigil vigil = eventLoop.vigil();
-        vigil.keepFor(TimeUnit.MICROSECONDS.toNanos(micros));
-        if (!isCurrent() && !vigil.isPolling()) {
-            execute(() -> {});
-        }
-    }
-
-    @Override
     public RandomGenerator random() {
         return random;
     }

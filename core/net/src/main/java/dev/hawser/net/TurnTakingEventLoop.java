@@ -16,40 +16,10 @@ final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
     private static final long TURN_NANOS = 250_000;
 
     private final Consumer<Throwable> onFailure;
-    private final Vigil vigil = new Vigil();
 
     TurnTakingEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
-    }
-
-    Vigil vigil() {
-        return vigil;
-    }
-
-    @Override
-    protected int runIo() {
-        vigil.review();
-        int events = super.runIo();
-        if (events == 0 && vigil.isPolling() && !super.hasTasks()) {
-            vigil.onIdlePoll();
-        }
-        return events;
-    }
-
-    /** Netty asks this to learn whether it may sleep. */
-    @Override
-    protected boolean hasTasks() {
-        return super.hasTasks() || vigil.isPolling();
-    }
-
-    @Override
-    protected void run() {
-        try {
-            super.run();
-        } finally {
-            vigil.end();
-        }
     }
 
     @Override

@@ -49,18 +49,6 @@ class NettyLoopTest {
     }
 
     @Test
-    void aLoopThatStaysAwakeRunsItsTasksAndTimersAndCloses() throws Exception {
-        loop.stayAwake(TimeUnit.HOURS.toMicros(1));
-        loop.schedule(1_000, () -> events.add("timer"));
-        assertThat(events.take()).isEqualTo("timer");
-        loop.execute(() -> events.add("task"));
-        assertThat(events.take()).isEqualTo("task");
-
-        loop.close();
-        assertThat(loop.eventLoop().isTerminated()).isTrue();
-    }
-
-    @Test
     void endlessWorkStarvesNeitherTimersNorClosing() throws Exception {
         loop.execute(this::workForever);
         loop.schedule(1_000, () -> events.add("timer"));

@@ -13,9 +13,6 @@ public interface Replica {
      */
     void propose(byte[] command);
 
-    /** Proposes one of a chain of commands that each wait for the last. The replicas spend idle cores on its speed. */
-    void proposeUrgently(byte[] command);
-
     /** Asks a leader to pass leadership on. It does nothing unless that replica is a voter and has caught up. */
     void handOver(int server);
 

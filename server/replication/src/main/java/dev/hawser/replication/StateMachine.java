@@ -10,14 +10,6 @@ public interface StateMachine {
      */
     void apply(long index, byte[] command);
 
-    /**
-     * Tells whether nobody waits for what a follower applies. A follower then lets commands gather for a few hundredths of a
-     * second, since many applied in a row cost far less each.
-     */
-    default boolean mayLagOnFollowers() {
-        return false;
-    }
-
     /** Freezes the state cheaply. The checkpoint is then read on another loop while commands go on being applied. */
     Checkpoint checkpoint();
 

@@ -173,10 +173,6 @@ final class Shortcut implements Link.Listener {
                 owner.onFailed(this, "it cannot reach some of the open shares");
             }
         } else if (!(message instanceof ToProcess.Gateways)) {
-            if (message instanceof ToProcess.TurnGranted granted && granted.isOnlyNear()) {
-                // There is just time for this to arrive, and to keep the grant's frame short.
-                tellView();
-            }
             held.add(message);
         }
     }

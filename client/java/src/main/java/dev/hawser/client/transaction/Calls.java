@@ -19,8 +19,6 @@ import java.util.List;
  * <p>Only a new session and the {@link Sweeper} look at every call in progress.
  */
 public final class Calls {
-    private static final long NEAR_TURN_MICROS = 800;
-    private static final long QUICK_BODY_MICROS = 200;
 
     final Door door = new Door();
 
@@ -158,13 +156,7 @@ public final class Calls {
         if (call == null || call.stage != Stage.AWAITING_TURN || call.turn == null) {
             return;
         }
-        if (granted.isOnlyNear()) {
-            call.turn.onNear();
-            loop.stayAwake(NEAR_TURN_MICROS);
-        } else if (call.turn.onGranted(granted.request())) {
-            if (call.turn.wasAnnounced()) {
-                loop.stayAwake(QUICK_BODY_MICROS);
-            }
+        if (call.turn.onGranted(granted.request())) {
             call.rank = granted.rank();
             stages.turnRequests.onGranted(call);
             if (views.isHeldBack()) {

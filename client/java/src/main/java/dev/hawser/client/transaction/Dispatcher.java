@@ -8,7 +8,6 @@ import dev.hawser.client.connection.Connection;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.client.view.Views;
-import dev.hawser.kernel.runtime.Chain;
 import dev.hawser.kernel.runtime.Loop;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ final class Dispatcher {
     private final Sender sender;
     private final Lines lines;
     private final Doom doom;
-    private final Chain chain = new Chain();
 
     Dispatcher(Loop loop, Connection connection, Views views, Stages stages, Doom doom) {
         this.loop = loop;
@@ -192,9 +190,6 @@ final class Dispatcher {
         }
         sender.transmit(call, call.stageSinceMicros);
         lines.holdWritten(call);
-        if (chain.continues(call.stageSinceMicros, stages.count() == 1)) {
-            loop.stayAwake(Chain.AWAKE_MICROS);
-        }
     }
 
     /** Lets go of all that others could be waiting for, before a wait that may be long. */

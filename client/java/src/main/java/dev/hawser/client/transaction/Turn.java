@@ -35,7 +35,6 @@ final class Turn {
     private long askedInView;
 
     private long givesUpAtMicros;
-    private boolean near;
 
     private List<Claim> claims = List.of();
     private int request;
@@ -86,7 +85,6 @@ final class Turn {
      */
     ToGateway.AskTurn ask(Call call, long nowMicros, long roundTripMicros, long marginMicros) {
         asked = true;
-        near = false;
         givesUpAtMicros = call.deadlineMicros - marginMicros;
         long patienceMicros = Math.max(0, givesUpAtMicros - marginMicros - nowMicros);
         held = false;
@@ -119,15 +117,6 @@ final class Turn {
 
     boolean isGivenUp(long nowMicros) {
         return nowMicros >= givesUpAtMicros;
-    }
-
-    /** Notes that a leader has said that the turn is next, and worth polling for. */
-    void onNear() {
-        near = true;
-    }
-
-    boolean wasAnnounced() {
-        return near;
     }
 
     /** Tells whether the grant answers the latest request, and if so begins the turn. */

@@ -21,12 +21,6 @@ public interface Loop extends Executor {
     /** Runs the task once the delay has passed. Any thread may call it. */
     Timer schedule(long delayMicros, Runnable task);
 
-    /**
-     * Hints that something which many wait for will reach this loop within so long, so that it is worth polling for it
-     * instead of sleeping. Nothing but speed may depend on it. Any thread may call it.
-     */
-    default void stayAwake(long micros) {}
-
     /** Returns randomness for use on this loop only. */
     RandomGenerator random();
 

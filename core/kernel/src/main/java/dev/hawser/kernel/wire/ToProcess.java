@@ -114,15 +114,6 @@ public sealed interface ToProcess extends Message {
             id.write(out.writeByte(11));
             out.writeVarint(request).writeVarint(rank);
         }
-
-        /** Returns the hint that the id's turn is about to begin. It answers no request, as those count from 1. */
-        public static TurnGranted near(TxId id) {
-            return new TurnGranted(id, 0, 0);
-        }
-
-        public boolean isOnlyNear() {
-            return request == 0;
-        }
     }
 
     /** Answers {@code Resolve}. The time is that of the commit, or 0. */

@@ -7,14 +7,8 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -26,22 +20,12 @@ public final class Courier {
     private static final int FULL_PARCEL_BYTES = 256 << 10;
     private static final int MAX_SPARE_WRITERS = 8;
 
-    /** The order in which one turn's parcels leave. */
-    private enum Urgency {
-        FAVOURED,
-        /** For a leader, or for a gateway that is being answered. */
-        AWAITED,
-        NEWS
-    }
-
     private final Mesh mesh;
     private final Loop loop;
     private final ClusterClock clock;
     private final Map<Mailbox, Parcel> parcels = new LinkedHashMap<>();
-    private final Set<Integer> answeredServers = new HashSet<>();
     private final SpareWriters writers = new SpareWriters(MAX_SPARE_WRITERS);
     private boolean flushPosted;
-    private int favouredServer;
 
     public Courier(Mesh mesh, Loop loop, ClusterClock clock) {
         this.mesh = mesh;
@@ -60,9 +44,6 @@ public final class Courier {
                     ? new Parcel(ByteWriter.after(circular.parcel), false)
                     : parcelOf(message);
             parcels.put(to, parcel);
-            if (to.kind() == Mailbox.Kind.LANE) {
-                answeredServers.add(to.server());
-            }
         } else {
             message.write(parcel.out);
         }
@@ -78,11 +59,6 @@ public final class Courier {
     /** Encodes a message once, for sending to many. Those who get nothing else in the turn share one array. */
     public Message circular(Message message) {
         return new Circular(seal(parcelOf(message)));
-    }
-
-    /** Has this turn's parcels for the server leave before the others, which can take a millisecond to send. */
-    public void favour(int server) {
-        favouredServer = server;
     }
 
     /** Hands each message that reaches one of this server's mailboxes to the handler, on this courier's loop. */
@@ -114,21 +90,8 @@ public final class Courier {
 
     private void flush() {
         flushPosted = false;
-        List<Mailbox> mailboxes = new ArrayList<>(parcels.keySet());
-        mailboxes.sort(Comparator.comparing(this::urgencyOf));
-        mailboxes.forEach(to -> mesh.send(to, seal(Objects.requireNonNull(parcels.get(to)))));
+        parcels.forEach((to, parcel) -> mesh.send(to, seal(parcel)));
         parcels.clear();
-        answeredServers.clear();
-        favouredServer = 0;
-    }
-
-    private Urgency urgencyOf(Mailbox to) {
-        if (to.server() == favouredServer) {
-            return Urgency.FAVOURED;
-        }
-        return to.kind() == Mailbox.Kind.GROUP || answeredServers.contains(to.server())
-                ? Urgency.AWAITED
-                : Urgency.NEWS;
     }
 
     /** What is being collected for one mailbox. One that began as a circular is written on an array that others share. */

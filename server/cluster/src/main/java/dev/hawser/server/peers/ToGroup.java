@@ -3,7 +3,6 @@ package dev.hawser.server.peers;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
@@ -21,31 +20,12 @@ public sealed interface ToGroup extends Message {
      * @param groups all the participants, in rising order
      * @param attempt the attempt, with only this group's parts and with its rank set
      * @param votesLast whether this group should wait for the others' votes, which lets it commit without marks
-     * @param spares for each participant, its own encoded attempt, to relay if it seems not to have come; or none
      */
-    record Validate(int lane, List<Integer> groups, Attempt attempt, boolean votesLast, List<Slice> spares)
-            implements ToGroup {
-
+    record Validate(int lane, List<Integer> groups, Attempt attempt, boolean votesLast) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
             attempt.write(out.writeByte(1).writeVarint(lane).writeInts(groups));
-            out.writeBoolean(votesLast).writeList(spares, (Slice spare, ByteWriter list) -> list.writeSlice(spare));
-        }
-    }
-
-    /** Stands in for a {@link Validate} from the lane of that server, which another participant has had for a while. */
-    record Relay(int server, int lane, List<Integer> groups, Slice attempt) implements ToGroup {
-        public Validate original() {
-            return new Validate(lane, groups, Attempt.read(attempt.reader()), false, List.of());
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(13)
-                    .writeVarint(server)
-                    .writeVarint(lane)
-                    .writeInts(groups)
-                    .writeSlice(attempt);
+            out.writeBoolean(votesLast);
         }
     }
 
@@ -184,32 +164,10 @@ public sealed interface ToGroup extends Message {
         }
     }
 
-    /** Has the leader send these groups a {@code Want} for the time that it is about to give the attempt before this. */
-    record Rouse(List<Integer> groups) implements ToGroup {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(12).writeInts(groups);
-        }
-    }
-
-    /** Says that the attempt after this is one of a {@link dev.hawser.kernel.runtime.Chain}. */
-    record Urge() implements ToGroup {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(16);
-        }
-    }
-
     static ToGroup read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 ->
-                new Validate(
-                        in.readInt(),
-                        in.readList(ByteReader::readInt),
-                        Attempt.read(in),
-                        in.readBoolean(),
-                        in.readList(ByteReader::readSlice));
+            case 1 -> new Validate(in.readInt(), in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean());
             case 2 -> new Check(in.readInt(), Attempt.read(in));
             case 3 -> readBallot(in);
             case 4 -> new Fence(in.readInt(), TxId.read(in), 0);
@@ -229,11 +187,8 @@ public sealed interface ToGroup extends Message {
             case 9 -> new AskLatest(in.readVarint());
             case 10 -> new AskCopy(in.readLong(), in.readInt(), in.readVarint(), in.readInt());
             case 11 -> new Aged(in.readVarint(), in.readVarint());
-            case 12 -> new Rouse(in.readList(ByteReader::readInt));
-            case 13 -> new Relay(in.readInt(), in.readInt(), in.readList(ByteReader::readInt), in.readSlice());
             case 14 -> readDetour(in);
             case 15 -> new Fence(in.readInt(), TxId.read(in), in.readLong());
-            case 16 -> new Urge();
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

@@ -52,15 +52,6 @@ public sealed interface ToLane extends Message {
         }
     }
 
-    /** The turn is next, and the attempt before it is on its way into the log. It is only a hint, and is not repeated. */
-    record TurnNear(TxId id, int group) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(4));
-            out.writeVarint(group);
-        }
-    }
-
     /** What a group knows of a fenced id. */
     enum Finding {
         COMMITTED,
@@ -81,7 +72,6 @@ public sealed interface ToLane extends Message {
             case 2 -> new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
-            case 4 -> new TurnNear(TxId.read(in), in.readInt());
             case 6 ->
                 new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readLong());
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);

@@ -18,31 +18,14 @@ import org.jspecify.annotations.Nullable;
  * write is enough to validate a read, and to work out the net change since any view.
  */
 public final class ShareObjects {
-    private final TreeEditor<Stored> objects;
-    private final TreeEditor<Long> deleteTimes;
+    private final TreeEditor<Stored> objects = new TreeEditor<>(Stored::time);
+    private final TreeEditor<Long> deleteTimes = new TreeEditor<>(Long::longValue);
     /** The same deletes under keys that start with their time, so that the old are found at once. */
     private final TreeEditor<Key> deletesByTime = new TreeEditor<>();
 
     private long lastWrite;
     private long horizon;
     private int largestBytes;
-
-    public ShareObjects() {
-        this(new TreeEditor<>(Stored::time), new TreeEditor<>(Long::longValue));
-    }
-
-    private ShareObjects(TreeEditor<Stored> objects, TreeEditor<Long> deleteTimes) {
-        this.objects = objects;
-        this.deleteTimes = deleteTimes;
-    }
-
-    /** Goes on from a copy, only to be changed and frozen again. It can neither validate ranges nor forget deletes. */
-    public static ShareObjects draftOf(ShareCopy copy) {
-        var draft = new ShareObjects(copy.objects().edit(), copy.deleteTimes().edit());
-        draft.lastWrite = copy.lastWrite();
-        draft.horizon = copy.horizon();
-        return draft;
-    }
 
     public @Nullable Stored get(Key key) {
         return objects.get(key);
@@ -117,7 +100,7 @@ public final class ShareObjects {
     }
 
     /** Returns the keys whose remembered deletes are at or below the time. */
-    public List<Key> deletedThrough(long time) {
+    private List<Key> deletedThrough(long time) {
         List<Key> old = new ArrayList<>();
         var range = new KeyRange(Key.EMPTY, Key.EMPTY.plusLong(Math.max(0, time) + 1));
         for (Cursor<Key> deletes = deletesByTime.scan(range); deletes.next(); ) {

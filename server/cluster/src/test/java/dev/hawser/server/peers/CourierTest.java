@@ -24,17 +24,6 @@ class CourierTest {
     private final Courier courier = new Courier(new NotingMesh(), new PostingLoop(), new ClusterClock(() -> 0));
 
     @Test
-    void theFavouredServerIsWrittenToFirstAndGatewaysThatOnlyWatchLast() {
-        var ballots = new Mailbox(5, Mailbox.Kind.GROUP, 1);
-        List.of(hub(2), hub(3), hub(4), ballots, lane(3), lane(4)).forEach(to -> courier.send(to, number(1)));
-        courier.favour(4);
-
-        posted.remove().run();
-
-        assertThat(sent.keySet()).containsExactly(hub(4), lane(4), hub(3), ballots, lane(3), hub(2));
-    }
-
-    @Test
     void aCircularIsOneArrayAndWhatIsAddedForOneReaderReachesNoOther() {
         Message circular = courier.circular(number(7));
         courier.send(hub(5), number(6));

@@ -44,20 +44,6 @@ class TurnTakingTest {
     }
 
     @Test
-    void aTurnThatIsNearIsAnnouncedOnlyIfNoOtherGroupHoldsItUpAndGrantsNothing() {
-        TxId id = ask(process, 0, yard, berth);
-        near(scene.first, id);
-        assertThat(process.take(TurnGranted.class)).isEmpty();
-
-        ready(scene.second, id, 0);
-        near(scene.first, id);
-        assertThat(process.take(TurnGranted.class)).containsExactly(TurnGranted.near(id));
-
-        ready(scene.first, id, 0);
-        assertThat(process.takeOne(TurnGranted.class).isOnlyNear()).isFalse();
-    }
-
-    @Test
     void theGrantWaitsForEveryGroupAndForTheView() {
         TxId id = ask(process, 0, yard, berth);
         ready(scene.first, id, 0);
@@ -188,21 +174,11 @@ class TurnTakingTest {
     }
 
     @Test
-    void aRankOfOverFiveMinutesIsBelievedOnlyOfASessionThatHasWaitedWithItAndOnlyUntilItsTurn() {
-        TxId first = scene.newId(0);
-        long earned = claimRank(process, first, 1);
-        assertThat(earned).isEqualTo(scene.clock.now() - TRUSTED_MICROS);
-        scene.runMillis(100);
-        process.say(new ToGateway.EndTurn(first));
+    void aRankIsBelievedForUpToFiveMinutes() {
+        long trusted = scene.clock.now() - TRUSTED_MICROS;
 
-        assertThat(claimRank(scene.process(yard), scene.newId(0), earned)).isGreaterThan(earned);
-        TxId heir = scene.newId(0);
-        assertThat(claimRank(process, heir, 1)).isEqualTo(earned);
-        assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
-
-        ready(scene.first, heir, 0);
-        process.say(new ToGateway.EndTurn(heir));
-        assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
+        assertThat(claimRank(process, scene.newId(0), 1)).isEqualTo(trusted);
+        assertThat(claimRank(process, scene.newId(0), trusted + 1_000_000)).isEqualTo(trusted + 1_000_000);
     }
 
     /** Asks for a turn at a rank, and returns the rank that the leader hears. */
@@ -226,10 +202,6 @@ class TurnTakingTest {
                 .toList();
         asker.say(new ToGateway.AskTurn(id, 1, 0, LEASE_MICROS, Micros.ofSeconds(10), "test", claims));
         return id;
-    }
-
-    private static void near(ScriptedLeader leader, TxId id) {
-        leader.tell(new ToLane.TurnNear(id, leader.group));
     }
 
     private static void ready(ScriptedLeader leader, TxId id, long time) {

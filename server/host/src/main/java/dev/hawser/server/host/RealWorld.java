@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** The threads, sockets and files of one server. */
 final class RealWorld implements World, AutoCloseable {
     private static final String BLOCKING_PREFIX = "disk";
-    private static final String STORE_PREFIX = "store-";
     private static final int HEALTH_TIMEOUT_SECONDS = 5;
 
     private final int server;
@@ -54,9 +53,6 @@ final class RealWorld implements World, AutoCloseable {
             mesh.addLoop(loop);
         } else if (name.equals(Server.LOG_LOOP)) {
             mesh.addLogLoop(loop);
-        }
-        if (name.startsWith(STORE_PREFIX)) {
-            mesh.addPorter(loop, newLoop("porter-" + name.substring(STORE_PREFIX.length())));
         }
         return loop;
     }

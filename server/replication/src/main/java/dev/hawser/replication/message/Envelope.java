@@ -28,16 +28,14 @@ public record Envelope(int term, long incarnation, boolean rejoining, Message me
         OFFER,
         FETCH,
         PIECE,
-        SPOILED,
-        URGENT_APPEND
+        SPOILED
     }
 
     public byte[] encode() {
         var out = new ByteWriter(64 + bulkBytes());
         out.writeVarint(term).writeLong(incarnation).writeBoolean(rejoining);
         if (message instanceof Message.Append append) {
-            Kind kind = append.urgent() ? Kind.URGENT_APPEND : Kind.APPEND;
-            append.previous().write(out.writeEnum(kind).writeVarint(append.sequence()));
+            append.previous().write(out.writeEnum(Kind.APPEND).writeVarint(append.sequence()));
             Entry.writeAll(append.entries(), out.writeVarint(append.commitIndex()));
         } else if (message instanceof Message.Ack ack) {
             out.writeEnum(Kind.ACK).writeVarint(ack.sequence()).writeVarint(ack.index());
@@ -97,7 +95,6 @@ public record Envelope(int term, long incarnation, boolean rejoining, Message me
     private static Message readMessage(ByteReader in, int term) {
         return switch (in.readEnum(Kind.values())) {
             case APPEND -> readAppend(in, term);
-            case URGENT_APPEND -> readAppend(in, term).madeUrgent();
             case ACK -> new Message.Ack(in.readVarint(), Position.readIndex(in));
             case MISMATCH -> new Message.Mismatch(in.readVarint(), Position.read(in));
             case BEAT -> new Message.Beat(Position.read(in), in.readBoolean());

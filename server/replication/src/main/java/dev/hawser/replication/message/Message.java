@@ -6,21 +6,8 @@ import java.util.List;
 
 /** The body of an {@link Envelope}. */
 public sealed interface Message {
-    /**
-     * Entries for a follower. The answer, an {@link Ack} or a {@link Mismatch}, repeats the sequence.
-     *
-     * @param urgent whether they end with an urgent command, which another is likely to follow
-     */
-    record Append(long sequence, Position previous, long commitIndex, List<Entry> entries, boolean urgent)
-            implements Message {
-        public Append(long sequence, Position previous, long commitIndex, List<Entry> entries) {
-            this(sequence, previous, commitIndex, entries, false);
-        }
-
-        public Append madeUrgent() {
-            return new Append(sequence, previous, commitIndex, entries, true);
-        }
-    }
+    /** Entries for a follower. The answer, an {@link Ack} or a {@link Mismatch}, repeats the sequence. */
+    record Append(long sequence, Position previous, long commitIndex, List<Entry> entries) implements Message {}
 
     /** Says that the log up to the index matches the leader's and is durable. */
     record Ack(long sequence, long index) implements Message {}

@@ -23,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Applier {
     private static final long SLICE_MICROS = Micros.ofMillis(5);
 
-    /** About a millisecond's work, which a follower has to spare while its disk and its leader take their turns. */
-    private static final int GATHERED_BYTES = 64 << 10;
-
-    private static final long GATHERED_MICROS = Micros.ofMillis(30);
-
     private final Context context;
     private final StateMachine machine;
     private final ArrayDeque<Entry> committed = new ArrayDeque<>();
@@ -37,8 +32,6 @@ final class Applier {
     private Members members;
     private long membersIndex;
     private long appliedBytes;
-    private long waitingBytes;
-    private long waitingSinceMicros;
     private @Nullable Position termOpening;
     private boolean leading;
     private boolean slicePosted;
@@ -79,11 +72,7 @@ final class Applier {
     }
 
     void add(Entry entry) {
-        if (committed.isEmpty()) {
-            waitingSinceMicros = context.loop.nowMicros();
-        }
         committed.add(entry);
-        waitingBytes += entry.sizeBytes();
     }
 
     /** Tells the machine that it leads once the entry that opens this replica's term has been applied. */
@@ -106,14 +95,6 @@ final class Applier {
 
     void retire() {
         committed.clear();
-        waitingBytes = 0;
-    }
-
-    /** Tells whether a follower had better wait for more entries. A later step, at worst a tick, finds that it need not. */
-    boolean isGathering() {
-        return machine.mayLagOnFollowers()
-                && waitingBytes < GATHERED_BYTES
-                && context.loop.nowMicros() - waitingSinceMicros < GATHERED_MICROS;
     }
 
     void applySome() {
@@ -141,7 +122,6 @@ final class Applier {
         }
         last = entry.position();
         appliedBytes += entry.sizeBytes();
-        waitingBytes -= entry.sizeBytes();
         if (entry.operation() instanceof Operation.Part part) {
             parts.add(part.bytes());
             if (part.last()) {

@@ -12,8 +12,6 @@ import java.util.function.Consumer;
 
 /** What all parts of one replica share: who it is, its world, its clock, and whether it may be trusted yet. */
 final class Context {
-    /** How long a replica polls after an urgent command. On one machine that bridges the time to the next. */
-    static final long AWAKE_MICROS = 2_000;
 
     final int group;
     final int self;
@@ -106,12 +104,6 @@ final class Context {
     /** Runs a step once all that the replica has written so far is durable. */
     void whenSynced(Runnable step) {
         log.whenSynced(() -> post(step));
-    }
-
-    /** Keeps both threads that an entry passes through from sleeping. */
-    void stayAwake() {
-        loop.stayAwake(AWAKE_MICROS);
-        log.stayAwake(AWAKE_MICROS);
     }
 
     void stop() {

@@ -23,7 +23,6 @@ final class Following {
     private @Nullable Envelope lastOffer;
     private int lastOfferFrom;
     private long leadersCommitIndex;
-    private long expectsUrgentUntilMicros = Long.MIN_VALUE;
 
     Following(Context context, Raft raft, Election election, CheckpointReceiver receiver, Runnable stop) {
         this.context = context;
@@ -72,9 +71,6 @@ final class Following {
     }
 
     private void onAppend(int leader, int term, Message.Append append) {
-        if (append.urgent()) {
-            awaitNextUrgent();
-        }
         List<Entry> entries = append.entries();
         long overlap = Math.min(raft.commitIndex() - append.previous().index(), entries.size());
         if (stopsAt(overlap > 0 ? entries.get((int) overlap - 1).position() : append.previous())) {
@@ -94,16 +90,6 @@ final class Following {
             }
             context.sendWhenSynced(leader, new Message.Ack(append.sequence(), matched));
         }
-    }
-
-    /** Polls for the next urgent entry. That may be another group's, which shares the log but as a rule not the loop. */
-    private void awaitNextUrgent() {
-        long now = context.loop.nowMicros();
-        context.log.stayAwake(Context.AWAKE_MICROS);
-        if (now < expectsUrgentUntilMicros) {
-            context.loop.stayAwake(Context.AWAKE_MICROS);
-        }
-        expectsUrgentUntilMicros = now + Context.AWAKE_MICROS;
     }
 
     private void onOffer(int leader, int term, Message.Offer offer) {

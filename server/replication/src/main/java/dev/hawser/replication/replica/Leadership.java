@@ -36,7 +36,6 @@ final class Leadership implements Raft.Sender {
     private long committedAtTick;
     private long committedTwoTicksAgo;
     private boolean noticePlanned;
-    private boolean lastIsUrgent;
     private int successor;
     private boolean successorAsked;
     private long handoverEndMicros;
@@ -56,12 +55,8 @@ final class Leadership implements Raft.Sender {
         ended = true;
     }
 
-    void propose(byte[] command, boolean urgent) {
+    void propose(byte[] command) {
         proposals.add(command);
-        lastIsUrgent = urgent;
-        if (urgent) {
-            context.stayAwake();
-        }
     }
 
     void handOver(int server) {
@@ -174,7 +169,7 @@ final class Leadership implements Raft.Sender {
 
     @Override
     public void sendEntries(int to, Message.Append append) {
-        follower(to).send(lastIsUrgent ? append.madeUrgent() : append);
+        follower(to).send(append);
     }
 
     @Override

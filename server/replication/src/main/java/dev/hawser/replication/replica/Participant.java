@@ -147,9 +147,7 @@ final class Participant {
             leadership.flush();
         }
         context.log.flush();
-        if (leadership != null || context.isRejoining() || !applier.isGathering()) {
-            applier.applySome();
-        }
+        applier.applySome();
         if (context.isRejoining() && applier.index() >= readmitIndex) {
             context.readmit();
             if (leadership == null && raft.leader() != 0) {

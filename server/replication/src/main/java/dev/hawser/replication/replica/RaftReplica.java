@@ -189,19 +189,10 @@ final class RaftReplica implements Replica {
 
     @Override
     public void propose(byte[] command) {
-        propose(command, false);
-    }
-
-    @Override
-    public void proposeUrgently(byte[] command) {
-        propose(command, true);
-    }
-
-    private void propose(byte[] command, boolean urgent) {
         if (command.length > MAX_COMMAND_BYTES) {
             throw new IllegalArgumentException("a command of " + command.length + " bytes is too large");
         }
-        asLeader(leadership -> leadership.propose(command, urgent));
+        asLeader(leadership -> leadership.propose(command));
     }
 
     @Override

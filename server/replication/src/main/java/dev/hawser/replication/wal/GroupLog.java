@@ -83,11 +83,6 @@ public final class GroupLog {
         wal.release(group, index, allowanceBytes);
     }
 
-    /** Hints that more changes will come within so long. */
-    public void stayAwake(long micros) {
-        wal.stayAwake(micros);
-    }
-
     /** Starts writing the changes so far. */
     public void flush() {
         if (changed) {

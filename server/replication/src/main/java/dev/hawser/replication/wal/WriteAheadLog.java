@@ -74,10 +74,6 @@ public final class WriteAheadLog {
         postFlush();
     }
 
-    void stayAwake(long micros) {
-        loop.stayAwake(micros);
-    }
-
     /** See {@link Segments#release}. It takes effect after the records that were submitted before. */
     void release(int group, long index, long allowanceBytes) {
         submit(null, () -> {

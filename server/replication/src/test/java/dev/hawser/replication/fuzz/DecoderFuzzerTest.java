@@ -30,7 +30,6 @@ class DecoderFuzzerTest {
     void messagesAreDecodedOrRefused() {
         for (Message message : List.of(
                 new Message.Append(1, POSITION, 9, ENTRIES),
-                new Message.Append(1, POSITION, 9, ENTRIES).madeUrgent(),
                 new Message.Ack(1, 9),
                 new Message.Mismatch(1, POSITION),
                 new Message.Beat(POSITION, true),

@@ -21,7 +21,6 @@ public final class Ledger implements StateMachine {
     private final ArrayDeque<byte[]> proposed = new ArrayDeque<>();
     private int count;
     private boolean leading;
-    private boolean mayLag;
     private int installs;
     private Runnable afterApply = () -> {};
 
@@ -48,15 +47,6 @@ public final class Ledger implements StateMachine {
 
     public void afterApply(Runnable task) {
         afterApply = task;
-    }
-
-    public void allowLag() {
-        mayLag = true;
-    }
-
-    @Override
-    public boolean mayLagOnFollowers() {
-        return mayLag;
     }
 
     void expect(byte[] command) {

@@ -41,7 +41,6 @@ public final class StoreGroup {
     private @Nullable Timer aging;
     private @Nullable Timer tidying;
     private long commits;
-    private long commitsWhenTidied;
     private long denials;
 
     /** Makes a replica of a group that takes only ids born after the given time. */
@@ -113,10 +112,6 @@ public final class StoreGroup {
     }
 
     private void tidy() {
-        if (commits == commitsWhenTidied) {
-            state.settleSome();
-        }
-        commitsWhenTidied = commits;
         // The tail holds deleted keys and their last values, so it goes by the retention of deletes.
         tail.dropAddedBefore(context.nowMicros() - context.settings().deleteRetentionMicros());
     }
@@ -151,11 +146,6 @@ public final class StoreGroup {
             if (leader != null) {
                 leader.onApplied(result);
             }
-        }
-
-        @Override
-        public boolean mayLagOnFollowers() {
-            return true;
         }
 
         @Override

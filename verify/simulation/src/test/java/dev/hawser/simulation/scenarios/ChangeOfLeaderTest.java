@@ -43,7 +43,6 @@ class ChangeOfLeaderTest {
     void aNoThatWasSaidAtOnceIsSaidAgainToAPartnerThatMissedIt() {
         // A leader that has only just begun gives up on missing attempts sooner.
         story.passMillis(1_000);
-        story.loseRelayedParts();
         Set<AttemptId> missed = new HashSet<>();
         story.cluster
                 .meshes()

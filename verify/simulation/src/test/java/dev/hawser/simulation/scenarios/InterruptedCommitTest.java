@@ -41,27 +41,7 @@ class InterruptedCommitTest {
 
     @ParameterizedTest
     @MethodSource("steps")
-    void itCommitsWithoutTheSenderAndItsGatewayOnceOneParticipantHasAPart(int step) {
-        var struck = story.atStep(step, sending -> {
-            sender.process().vanish();
-            story.gateway().cutPower();
-        });
-        Job job = story.startAppending(sender, lists);
-        story.await(struck);
-        story.passMillis(100);
-        story.gateway().start();
-
-        story.await(job.resolveFrom(story.connect()));
-
-        assertThat(job.fate()).isEqualTo(step == 1 ? Fate.ABORTED : Fate.COMMITTED);
-        story.recoverAndJudge(witness);
-        assertThat(lists).allMatch(list -> story.length(witness, list) == (step == 1 ? 1 : 2));
-    }
-
-    @ParameterizedTest
-    @MethodSource("steps")
     void anotherProcessResolvesItWhenTheSenderAndItsGatewayDie(int step) {
-        story.loseRelayedParts();
         var struck = story.atStep(step, sending -> {
             sender.process().vanish();
             story.gateway().cutPower();

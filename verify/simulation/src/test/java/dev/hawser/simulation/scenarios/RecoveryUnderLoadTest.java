@@ -50,7 +50,7 @@ class RecoveryUnderLoadTest {
         story.passMillis(2_000);
 
         writers.resetScore();
-        List<Long> chases = timesOf(message -> message instanceof ToGroup.Relay || message instanceof ToGroup.Detour);
+        List<Long> chases = timesOf(message -> message instanceof ToGroup.Detour);
         story.passMillis(2_000);
 
         assertThat(writers.commits()).isGreaterThan(40);

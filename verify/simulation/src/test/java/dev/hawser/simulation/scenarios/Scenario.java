@@ -126,11 +126,6 @@ final class Scenario {
                         message instanceof ToGroup.Ballot ballot && (ballot.group() == group || to.number() == group));
     }
 
-    /** Lets no leader pass on another's part, as when an attempt is too large for that. */
-    void loseRelayedParts() {
-        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.Relay);
-    }
-
     /** Loses the votes that the share's group is sent, by any way, so that only the others can decide. */
     Runnable loseBallotsTo(String share) {
         int group = stage.groupOf(share);

@@ -20,9 +20,20 @@ class StalledLinkTest {
     private final List<ListId> lists = story.newLists(List.of("share0", "share1"));
 
     @Test
-    void aPartThatTheGatewayCannotDeliverIsRelayedByAnotherParticipant() {
+    void aPartThatTheGatewayCannotDeliverHoldsViewsBackForLessThanASecond() {
         int group = story.stage.groupOf("share1");
-        assertSeenSoonDespiteLosing((to, message) -> message instanceof ToGroup.Validate && to.number() == group);
+        Runnable mend = Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToGroup.Validate && to.number() == group);
+        story.startAppending(sender, lists);
+        story.passMillis(10);
+        List<ListId> bystander = story.newLists(List.of("share0"));
+        story.startAppending(watcher, bystander);
+        story.passMillis(750);
+
+        assertThat(story.length(watcher, bystander.get(0))).isOne();
+        assertThat(lists).allMatch(list -> story.length(watcher, list) == 0);
+        mend.run();
+        story.recoverAndJudge(sender, watcher);
     }
 
     @Test

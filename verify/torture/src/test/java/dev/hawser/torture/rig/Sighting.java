@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Sighting(int fromServer, Mailbox to, @Nullable Object message) {
     public boolean isPartFor(int group) {
-        return (message instanceof ToGroup.Validate || message instanceof ToGroup.Relay) && to.number() == group;
+        return message instanceof ToGroup.Validate && to.number() == group;
     }
 
     public boolean isReplicationOf(int group) {

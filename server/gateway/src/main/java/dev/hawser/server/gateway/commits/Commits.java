@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.runtime.Chain;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -11,7 +10,6 @@ import dev.hawser.kernel.wire.ToProcess.Denied;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.commits.InFlight.Request;
-import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
@@ -20,7 +18,6 @@ import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.peers.AttemptId;
-import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
@@ -59,7 +56,7 @@ public final class Commits {
     }
 
     public Committer newCommitter(Caller caller) {
-        return new Committer(caller, budget.newAccount(caller.identity()), new Chain());
+        return new Committer(caller, budget.newAccount(caller.identity()));
     }
 
     public int inFlightCount() {
@@ -94,36 +91,7 @@ public final class Commits {
         var flight =
                 new InFlight(attempt, rank, bytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
         inFlight.put(id, flight);
-        if (from.chain().continues(routes.loop().nowMicros(), inFlight.size() == 1)) {
-            urge(split.groups());
-        }
         sendIfAllAreLed(flight);
-        if (inFlight.size() == 1 && flight.sent && flight.writes && requests.size() == 1) {
-            rouseBystanders(flight, requests.get(0).group);
-        }
-    }
-
-    /** Has the threads on a chain's way poll. Its process can do nothing until they have each woken in turn. */
-    private void urge(List<Integer> groups) {
-        routes.loop().stayAwake(Chain.AWAKE_MICROS);
-        routes.hub().stayAwake(Chain.AWAKE_MICROS);
-        groups.forEach(group -> routes.send(group, new ToGroup.Urge()));
-    }
-
-    /**
-     * The process sees its commit only once all its groups have closed that time. On a quiet lane they are probably quiet
-     * too, and asking them after the verdict would take a second round of replication.
-     */
-    private void rouseBystanders(InFlight flight, int group) {
-        flight.roused = flight.from.caller().groups().stream()
-                .filter(other -> other.group() != group)
-                .toList();
-        if (!flight.roused.isEmpty()) {
-            routes.send(
-                    group,
-                    new ToGroup.Rouse(
-                            flight.roused.stream().map(GroupProgress::group).toList()));
-        }
     }
 
     private @Nullable Problem whyNotNow(Committer from, Attempt attempt, List<Integer> groups) {
@@ -196,7 +164,6 @@ public final class Commits {
         var verdict = new Committed(flight.id.id(), flight.id.number(), flight.tally.time());
         // A read-only attempt commits at its snapshot, a time that is the process's own and must go no further.
         if (flight.writes) {
-            flight.roused.forEach(group -> routes.wantJust(group, verdict.time()));
             flight.from.caller().confirm(verdict);
         } else {
             flight.from.caller().send(verdict);

@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.AttemptId;
@@ -30,9 +29,6 @@ final class InFlight {
 
     /** Whether any group has been sent it. Until then it can still be refused. */
     boolean sent;
-
-    /** The session's other groups, if they have been asked ahead to close its time. */
-    List<GroupProgress> roused = List.of();
 
     /** When to stop waiting for a better reason for its denial. */
     long denyAtMicros = Long.MAX_VALUE;

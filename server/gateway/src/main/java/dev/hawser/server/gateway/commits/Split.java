@@ -1,7 +1,5 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.Write;
@@ -17,11 +15,6 @@ import java.util.Objects;
 /** An attempt divided among the groups that it touches, and the message that each of them gets. */
 final class Split {
     private static final int ENVELOPE_BYTES = 32;
-
-    /** Up to this much in all, each participant is also given the others' parts, so that this lane cannot hold them up. */
-    private static final int MAX_SPARE_BYTES = 32 << 10;
-
-    private static final Slice BLANK = Slice.of(new byte[0]);
 
     private final Attempt whole;
     private final int[] groupOfPart;
@@ -50,30 +43,15 @@ final class Split {
     /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
     List<Encoded> messages(int lane, long rank, int bytes) {
         boolean readOnly = whole.writesNothing();
-        boolean spared = !readOnly && groups.size() > 1 && (long) bytes * groups.size() <= MAX_SPARE_BYTES;
-        List<Attempt> attempts = new ArrayList<>(groups.size());
-        List<Slice> spares = new ArrayList<>(0);
+        int lastVoter = lastVoter();
+        List<Encoded> messages = new ArrayList<>(groups.size());
         for (int group : groups) {
             List<Part> parts = groups.size() == 1 ? whole.parts() : withMentions(group);
             var own = new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts);
-            attempts.add(own);
-            if (spared) {
-                spares.add(encode(own, bytes + ENVELOPE_BYTES));
-            }
-        }
-        int lastVoter = lastVoter();
-        int expectedBytes = bytes + ENVELOPE_BYTES * groups.size();
-        List<Encoded> messages = new ArrayList<>(groups.size());
-        for (int i = 0; i < groups.size(); i++) {
             Message message = readOnly
-                    ? new ToGroup.Check(lane, attempts.get(i))
-                    : new ToGroup.Validate(
-                            lane,
-                            groups,
-                            attempts.get(i),
-                            groups.get(i) == lastVoter,
-                            spared ? sparesBeside(i, spares) : List.of());
-            messages.add(Encoded.of(message, spared ? expectedBytes : bytes + ENVELOPE_BYTES));
+                    ? new ToGroup.Check(lane, own)
+                    : new ToGroup.Validate(lane, groups, own, group == lastVoter);
+            messages.add(Encoded.of(message, bytes + ENVELOPE_BYTES));
         }
         return messages;
     }
@@ -106,18 +84,5 @@ final class Split {
             }
         }
         return lowest;
-    }
-
-    private static Slice encode(Attempt attempt, int expectedBytes) {
-        var out = new ByteWriter(expectedBytes);
-        attempt.write(out);
-        return out.toSlice();
-    }
-
-    /** Returns the encoded attempts, with a blank in the place of the receiver's own. */
-    private static List<Slice> sparesBeside(int own, List<Slice> attempts) {
-        List<Slice> spares = new ArrayList<>(attempts);
-        spares.set(own, BLANK);
-        return spares;
     }
 }

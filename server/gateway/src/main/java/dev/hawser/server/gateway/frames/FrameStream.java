@@ -4,7 +4,6 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
-import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
@@ -86,10 +85,6 @@ public final class FrameStream {
 
     public @Nullable OpenShare share(int id) {
         return open.get(id);
-    }
-
-    public List<GroupProgress> groups() {
-        return List.of(open.groups());
     }
 
     /** Returns the shares that are open or waiting to join. */

@@ -4,7 +4,6 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.server.shares.ChangeRun;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,6 +13,8 @@ import java.util.Deque;
  * folded in batches because each new base copies the nodes of the tree that it touches.
  */
 final class Folder {
+    private static final int CHANGES_PER_SLICE = 32;
+
     private final Loop loop;
     private final Deque<Fold> folds = new ArrayDeque<>();
 
@@ -75,10 +76,9 @@ final class Folder {
         }
 
         private void foldSome(ShareObjects objects) {
-            var run = new ChangeRun();
-            for (int left = ChangeRun.CHANGES_AT_ONCE; left > 0 && (changes.hasMore() || log.hasMore()); ) {
+            for (int left = CHANGES_PER_SLICE; left > 0 && (changes.hasMore() || log.hasMore()); ) {
                 if (changes.hasMore()) {
-                    run.add(objects, Change.read(changes), time);
+                    objects.apply(Change.read(changes), time);
                     left--;
                 } else {
                     LogEntry entry = LogEntry.read(log);
@@ -86,7 +86,6 @@ final class Folder {
                     changes = entry.changes().reader();
                 }
             }
-            run.finish();
         }
     }
 }

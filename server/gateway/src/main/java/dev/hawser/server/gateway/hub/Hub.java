@@ -102,11 +102,6 @@ public final class Hub {
         return known != null ? known : progressByGroup.computeIfAbsent(group, GroupProgress::new);
     }
 
-    /** See {@link Loop#stayAwake}. */
-    public void stayAwake(long micros) {
-        loop.stayAwake(micros);
-    }
-
     /** Returns the number of the last round that has begun. */
     public long round() {
         return round.get();

@@ -3,8 +3,6 @@ package dev.hawser.server.gateway.lane;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.access.Identity;
-import dev.hawser.server.gateway.hub.GroupProgress;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A session, as seen by the parts that carry out its requests. */
@@ -14,9 +12,6 @@ public interface Caller {
     /** Returns the share if the session has it open. */
     @Nullable
     OpenShare share(int id);
-
-    /** Returns the groups of the session's open shares. */
-    List<GroupProgress> groups();
 
     /** Sends the message with whatever else this turn of the loop has for the process. A closed session drops it. */
     void send(ToProcess message);

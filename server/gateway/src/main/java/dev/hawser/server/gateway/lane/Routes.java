@@ -63,21 +63,11 @@ public final class Routes {
         for (GroupProgress group : groups) {
             if (group.closed().last() < time && !group.isBusy(nowMicros)) {
                 // Asking for the present costs the leader no more, and serves the next few commits as well.
-                ask(group, time, Math.max(time, clock.now()));
+                long asked = Math.max(time, clock.now());
+                if (group.claimWant(time, asked)) {
+                    send(group.group(), new ToGroup.Want(courier.self(), asked));
+                }
             }
-        }
-    }
-
-    /** Like {@link #want}, for a group that probably has a batch on its way that will do. */
-    public void wantJust(GroupProgress group, long time) {
-        if (group.closed().last() < time && !group.isBusy(loop.nowMicros())) {
-            ask(group, time, time);
-        }
-    }
-
-    private void ask(GroupProgress group, long needed, long asked) {
-        if (group.claimWant(needed, asked)) {
-            send(group.group(), new ToGroup.Want(courier.self(), asked));
         }
     }
 

@@ -155,8 +155,6 @@ public final class Lane {
             var hint = new ToProcess.HotKey(
                     hot.share(), hot.key(), services.catalog().gatewayOn(server));
             services.turns().callerOf(hot.id()).ifPresent(caller -> caller.hint(hint, server == courier.self()));
-        } else if (message instanceof ToLane.TurnNear near) {
-            services.turns().take(near);
         } else if (message instanceof ToLane.Fenced fenced) {
             services.resolver().take(fenced);
         }

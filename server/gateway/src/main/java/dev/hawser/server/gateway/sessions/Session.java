@@ -15,7 +15,6 @@ import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Committer;
 import dev.hawser.server.gateway.frames.FrameStream;
-import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
@@ -239,11 +238,6 @@ final class Session implements Caller {
     @Override
     public void hint(ToProcess.HotKey hint, boolean isLedHere) {
         outlet.sendWithNext(isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "") : hint);
-    }
-
-    @Override
-    public List<GroupProgress> groups() {
-        return frames.groups();
     }
 
     @Override

@@ -29,9 +29,6 @@ final class Turn {
     /** How long after its patience a turn still waits for a leader's word that may be on its way. */
     private static final long LAST_READY_MICROS = Micros.ofMillis(250);
 
-    /** A turn that is near has been taken and its verdict has come within this long, if polling is to be of use. */
-    private static final long NEAR_MICROS = 1_000;
-
     final TurnTaker taker;
     final TxId id;
     final int request;
@@ -46,7 +43,6 @@ final class Turn {
     private long askedAtMicros;
     private long readyAtMicros;
     private boolean granted;
-    private boolean served;
     private Timer frameWait = Timer.NONE;
     private Timer lease = Timer.NONE;
 
@@ -95,16 +91,6 @@ final class Turn {
         requests.put(group, Encoded.of(message, terms.bytes / claimsByGroup.size() + 16));
     }
 
-    /** Uses the time before the turn to wake the threads that have a part in it. */
-    void prepare(int group) {
-        if (notReady.size() == 1 && notReady.contains(group)) {
-            routes.loop().stayAwake(NEAR_MICROS);
-            routes.hub().stayAwake(NEAR_MICROS);
-
-            taker.caller.send(TurnGranted.near(id));
-        }
-    }
-
     void ready(int group, long time) {
         if (!notReady.remove(group)) {
             return;
@@ -117,7 +103,6 @@ final class Turn {
     }
 
     private void grant() {
-        served = true;
         announce();
         lease = routes.loop().schedule(terms.leaseMicros, this::leave);
     }
@@ -190,9 +175,6 @@ final class Turn {
         if (terms.asReader) {
             long nowMicros = routes.loop().nowMicros();
             taker.readerTurnEnded(notReady.isEmpty() ? nowMicros - readyAtMicros : 0, nowMicros);
-        }
-        if (!served) {
-            taker.ranks.onUnserved(terms.rank, routes.clock().now());
         }
         onEnd.accept(this);
         var leave = new ToGroup.LeaveTurn(id, request);

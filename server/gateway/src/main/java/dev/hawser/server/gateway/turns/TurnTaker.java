@@ -10,7 +10,6 @@ public final class TurnTaker {
 
     final Caller caller;
     final Budget.Account account;
-    final OwedRanks ranks = new OwedRanks();
     private boolean readerTurnTaken;
     private long restsUntilMicros = Long.MIN_VALUE;
 

@@ -9,8 +9,8 @@ import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
-import dev.hawser.server.peers.ToLane.TurnNear;
 import dev.hawser.server.peers.ToLane.TurnReady;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,7 +53,7 @@ public final class Turns {
     /** Takes a request that came in so many bytes. */
     public void ask(TurnTaker taker, AskTurn ask, int bytes) {
         long now = routes.clock().now();
-        long rank = taker.ranks.admit(ask.rank(), now);
+        long rank = Ranks.admit(ask.rank(), now);
         if (ask.id().owner() != taker.caller.identity().owner() || !queue(taker, ask, bytes, rank)) {
             taker.caller.send(new TurnGranted(ask.id(), ask.request(), rank));
         }
@@ -125,13 +125,6 @@ public final class Turns {
         Turn turn = turns.get(ready.id());
         if (turn != null && turn.request == ready.request()) {
             turn.ready(ready.group(), ready.time());
-        }
-    }
-
-    public void take(TurnNear near) {
-        Turn turn = turns.get(near.id());
-        if (turn != null) {
-            turn.prepare(near.group());
         }
     }
 

@@ -77,11 +77,6 @@ public final class NettyMesh implements Mesh {
         standby.serveLog(loop, sender);
     }
 
-    /** Gives a loop that has been added a second one, which writes its messages to gateways. See {@link Porter}. */
-    public void addPorter(NettyLoop owner, NettyLoop porter) {
-        Objects.requireNonNull(senders.get(owner)).employ(new Porter(this, owner, porter));
-    }
-
     @Override
     public int self() {
         return self;

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** One loop's connections to the other servers, and which of them leads to each mailbox. */
 final class Sender {
@@ -16,22 +15,12 @@ final class Sender {
     private final Map<Place, Outbound> byMailboxTag = new HashMap<>();
     private final Map<Place, Outbound> byLoopIndex = new HashMap<>();
 
-    private @Nullable Porter porter;
-
     Sender(NettyMesh mesh, NettyLoop loop) {
         this.mesh = mesh;
         this.loop = loop;
     }
 
-    void employ(Porter hired) {
-        porter = hired;
-    }
-
     void send(int server, int tag, byte[] message) {
-        if (porter != null && porter.serves(tag)) {
-            porter.send(server, tag, message);
-            return;
-        }
         int route = Tags.routeOf(tag);
         Outbound known = byMailboxTag.get(new Place(server, route));
         (known != null ? known : redirect(server, route, 0)).send(tag, message);
@@ -40,18 +29,10 @@ final class Sender {
     /** Makes sure of a connection to each of a server's loops that one of the mailboxes is on. */
     void keepOpen(int server, Map<Integer, Integer> loopsByTag) {
         Set<Outbound> needed = new HashSet<>();
-        Map<Integer, Integer> forPorter = new HashMap<>();
         loopsByTag.forEach((tag, loopIndex) -> {
             int route = Tags.routeOf(tag);
-            if (porter != null && porter.serves(tag)) {
-                forPorter.put(tag, loopIndex);
-            } else {
-                needed.add(redirect(server, route, loopsByTag.getOrDefault(route, loopIndex)));
-            }
+            needed.add(redirect(server, route, loopsByTag.getOrDefault(route, loopIndex)));
         });
-        if (porter != null && !forPorter.isEmpty()) {
-            porter.keepOpen(server, forPorter);
-        }
         needed.forEach(outbound -> outbound.send(Tags.KEEP_OPEN, new byte[0]));
     }
 

@@ -94,7 +94,7 @@ final class ToyProcess extends LocalProcess {
                 view = end.view();
             } else if (message instanceof ToProcess.Committed) {
                 commits++;
-            } else if (message instanceof ToProcess.TurnGranted granted && !granted.isOnlyNear()) {
+            } else if (message instanceof ToProcess.TurnGranted granted) {
                 loop.execute(() -> submit(granted.id(), shares.subList(0, 1), HOT));
             }
         }

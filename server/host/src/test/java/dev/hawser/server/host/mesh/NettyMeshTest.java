@@ -113,31 +113,6 @@ class NettyMeshTest {
     }
 
     @Test
-    void inALargeClusterAPorterWritesToGatewaysInOrderAndReplicasDoNotWaitForIt() throws Exception {
-        IntStream.range(2, 2 + Porter.FEWEST_PEERS).forEach(server -> one.mesh.locate(server, two.address()));
-        open(two, Mailbox.Kind.HUB, 0);
-        open(two, Mailbox.Kind.RAFT, 0);
-        try (var porter = new NettyLoop("porter", one.failures::add)) {
-            one.mesh.addPorter(one.loops.get(1), porter);
-            var porterIsBusy = new CompletableFuture<Void>();
-            porter.execute(porterIsBusy::join);
-
-            for (byte number = 0; number < 100; number++) {
-                byte[] feed = {number};
-                one.loops.get(1).execute(() -> one.mesh.send(new Mailbox(2, Mailbox.Kind.HUB, 0), feed));
-            }
-            one.loops.get(1).execute(() -> one.mesh.send(new Mailbox(2, Mailbox.Kind.RAFT, 0), new byte[0]));
-            Delivery first = delivered.take();
-            porterIsBusy.complete(null);
-
-            assertThat(first.message()).isEmpty();
-            for (byte number = 0; number < 100; number++) {
-                assertThat(delivered.take().message()).containsExactly(number);
-            }
-        }
-    }
-
-    @Test
     void theLargestMessageArrivesAndIsAnsweredAtAnAddressThatWasNeverConfigured() throws Exception {
         open(one, 0);
         open(two, 0);

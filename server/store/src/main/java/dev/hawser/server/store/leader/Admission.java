@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.runtime.Micros;
@@ -209,7 +208,7 @@ final class Admission {
     private void answer(Request request, Vote vote) {
         unanswered.remove(request.id);
         if (request.hasPartners()) {
-            exchange.onOwnVote(request.id, request.groups, vote, new Spares(request.lane, request.spares));
+            exchange.onOwnVote(request.id, request.groups, vote);
         }
         context.courier().send(request.lane, new ToLane.Voted(request.id, context.group(), vote));
         if (vote instanceof Vote.No no) {
@@ -221,7 +220,6 @@ final class Admission {
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
-        final List<Slice> spares;
 
         Mailbox lane;
         long waitingSinceMicros;
@@ -231,7 +229,6 @@ final class Admission {
             this.lane = lane;
             this.groups = message.groups();
             this.attempt = message.attempt();
-            this.spares = message.spares();
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
         }

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Batcher {
     private static final int FULL_BATCH_BYTES = 1 << 20;
     private static final int MAX_QUEUED = 50_000;
-    private static final double SMOOTHING = 1.0 / 32;
-    private static final double MOSTLY = 0.6;
 
     /** How long something that is in no hurry waits for a batch that would go anyway. */
     private static final long LINGER_MICROS = Micros.ofMillis(2);
@@ -60,10 +58,6 @@ final class Batcher {
     private boolean catchUpScheduled;
     private boolean hurried;
     private boolean overtaking;
-    private boolean urged;
-
-    /** The part of the latest commands that others queued behind. */
-    private double turnsPart;
 
     private boolean proposalPosted;
     private Timer linger = () -> {};
@@ -99,16 +93,7 @@ final class Batcher {
         return hurried;
     }
 
-    /**
-     * Tells whether the group does little but hand an object from one writer to the next. Only then is polling worth its
-     * cores: otherwise the threads are awake anyway, and the cores have other work.
-     */
-    boolean mostlyServesTurns() {
-        return turnsPart > MOSTLY;
-    }
-
     void log(Command command, Callback callback) {
-        turnsPart -= SMOOTHING * turnsPart;
         queued.add(new Item(command, callback));
         hurry();
     }
@@ -117,12 +102,6 @@ final class Batcher {
     void logAtOnce(Command command, Callback callback) {
         overtaking = true;
         log(command, callback);
-        turnsPart += SMOOTHING;
-    }
-
-    /** Makes the next batch urgent, if the group has nothing else to do. */
-    void urge() {
-        urged = inFlight.isEmpty();
     }
 
     /** Logs a commit once the stamps reach its time. Sooner would drag them forward. */
@@ -283,13 +262,8 @@ final class Batcher {
         }
         hurried = !queued.isEmpty();
         inFlight.add(new Flight(batch, items, context.nowMicros()));
-        if (urged || (overtaking && mostlyServesTurns())) {
-            replica.proposeUrgently(out.takeArray());
-        } else {
-            replica.propose(out.takeArray());
-        }
+        replica.propose(out.takeArray());
         overtaking = false;
-        urged = false;
         catchUp();
     }
 }

@@ -37,9 +37,6 @@ public final class Leader {
     /** What four lanes pursue at most. It is a small part of a batch, and of the queue for the log. */
     private static final int MAX_FENCING = 4_096;
 
-    /** Only in handoffs this short does the waking of threads count for enough to be worth a notice to the next holder. */
-    private static final long BRISK_HANDOFF_MICROS = Micros.ofMillis(2);
-
     private record FenceRequest(Mailbox lane, TxId id, long adopter) {}
 
     private final GroupContext context;
@@ -107,19 +104,12 @@ public final class Leader {
         if (message instanceof ToGroup.Validate validate) {
             admission.onValidate(lane(server, validate.lane()), validate);
             recheckSoon();
-        } else if (message instanceof ToGroup.Relay relay) {
-            handle(relay.server(), relay.original());
         } else if (message instanceof ToGroup.Detour detour) {
             exchange.onDetour(detour);
             admission.onBallot(detour.ballot().attempt());
         } else if (message instanceof ToGroup.Ballot ballot) {
             exchange.onBallot(server, ballot);
             admission.onBallot(ballot.attempt());
-        } else if (message instanceof ToGroup.Rouse rouse) {
-            // Posted, so that the batch with the attempt has been stamped by then.
-            context.loop().execute(() -> rouse(server, rouse.groups()));
-        } else if (message instanceof ToGroup.Urge) {
-            batcher.urge();
         } else if (message instanceof ToGroup.Want want) {
             pledges.onWant(want);
         } else if (message instanceof ToGroup.QueueForTurn request) {
@@ -167,11 +157,6 @@ public final class Leader {
 
     public List<GroupReport.HotObject> hottest(int limit) {
         return hotObjects.hottest(limit);
-    }
-
-    private void rouse(int gateway, List<Integer> groups) {
-        var want = new ToGroup.Want(gateway, context.clock().now());
-        groups.forEach(group -> context.sendToGroup(group, want));
     }
 
     /** Lanes repeat what is not answered, so logging each repeat would feed the very delay that causes them. */
@@ -246,18 +231,6 @@ public final class Leader {
     }
 
     private final class TurnsHost implements Turns.Host {
-        private long briskUntilMicros = Long.MIN_VALUE;
-        private boolean brisk;
-
-        @Override
-        public void onNear(Mailbox lane, TxId id) {
-            if (brisk && batcher.mostlyServesTurns()) {
-                // Posted twice, so that it leaves after the attempt's batch, which is posted next.
-                Loop loop = context.loop();
-                var near = new ToLane.TurnNear(id, context.group());
-                loop.execute(() -> loop.execute(() -> context.courier().send(lane, near)));
-            }
-        }
 
         @Override
         public long nowMicros() {
@@ -276,13 +249,7 @@ public final class Leader {
 
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
-            if (turns.isAwaited(request.id())) {
-                context.courier().favour(lane.server());
-                brisk = nowMicros() < briskUntilMicros;
-                briskUntilMicros = nowMicros() + BRISK_HANDOFF_MICROS;
-            }
             for (ToLane.HotKey hint : hotKeys.onGrant(request, nowMicros())) {
-                context.courier().favour(lane.server());
                 context.courier().send(lane, hint);
             }
             context.courier().send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tally {
     final long startedAtMicros;
+    boolean asked;
     long askedAtMicros;
     long votedAtMicros;
     boolean askedByOthers;
@@ -22,10 +23,6 @@ final class Tally {
     boolean closing;
 
     boolean parking;
-
-    /** The other groups' parts, until they have been relayed. */
-    @Nullable
-    Spares spares;
 
     private final List<Integer> yeses = new ArrayList<>(4);
     private long highestProposal;

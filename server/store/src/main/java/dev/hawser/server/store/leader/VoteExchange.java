@@ -51,7 +51,7 @@ final class VoteExchange {
         }
     }
 
-    void onOwnVote(AttemptId attempt, List<Integer> groups, Vote vote, Spares spares) {
+    void onOwnVote(AttemptId attempt, List<Integer> groups, Vote vote) {
         for (int group : groups) {
             if (group != context.group()) {
                 context.sendToGroup(group, new ToGroup.Ballot(attempt, context.group(), vote, false));
@@ -59,7 +59,6 @@ final class VoteExchange {
         }
         if (state.undecided().get(attempt) != null) {
             Tally tally = tallyOf(attempt);
-            tally.spares = spares;
             tally.votedAtMicros = context.nowMicros();
             decideIfReady(attempt, tally);
         } else if (vote instanceof Vote.Committed) {
@@ -142,13 +141,9 @@ final class VoteExchange {
 
     private void chase(Prepared prepared, Tally tally, long now) {
         long patienceMicros = votePatienceMicros(prepared, tally);
-        if (tally.spares != null && now - tally.startedAtMicros >= patienceMicros) {
-            tally.spares.relay(context, prepared.groups(), tally.yeses());
-            tally.spares = null;
-            ask(prepared, tally);
-        }
-        long askPeriodMicros =
+        long repeatMicros =
                 prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : Math.max(ASK_PERIOD_MICROS, patienceMicros);
+        long askPeriodMicros = tally.asked ? repeatMicros : patienceMicros;
         if (now - tally.askedAtMicros >= askPeriodMicros) {
             ask(prepared, tally);
         }
@@ -203,6 +198,7 @@ final class VoteExchange {
     }
 
     private void ask(Prepared prepared, Tally tally) {
+        tally.asked = true;
         tally.askedAtMicros = context.nowMicros();
         var ballot = new ToGroup.Ballot(prepared.id(), context.group(), new Vote.Yes(prepared.proposal()), true);
         for (int group : prepared.groups()) {

@@ -8,7 +8,6 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Prefetch;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
@@ -16,7 +15,6 @@ import dev.hawser.kernel.objects.Effects;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.shares.Stored;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one batch to a group's state. This is the commit protocol of {@code docs/design.md}, as replicas see it. */
 public final class Applier {
-    /** Few enough that all they touch stays in the cache until it is used. */
-    private static final int COMMANDS_PER_PREFETCH = 32;
 
     private static final int MAX_DOUBT_BYTES = Attempt.MAX_BYTES / 2;
 
@@ -58,31 +54,13 @@ public final class Applier {
         var applier = new Applier(state, batch);
         state.last = Math.max(state.last, batch.clock());
         List<@Nullable Vote> votes = new ArrayList<>(batch.commands().size());
-        for (int from = 0; from < batch.commands().size(); from += COMMANDS_PER_PREFETCH) {
-            List<Command> commands =
-                    batch.commands().subList(from, Math.min(batch.commands().size(), from + COMMANDS_PER_PREFETCH));
-            applier.prefetch(commands);
-            commands.forEach(command -> votes.add(applier.apply(command)));
-        }
+        batch.commands().forEach(command -> votes.add(applier.apply(command)));
         state.closed = null;
         var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray());
         long lowestBefore = applier.closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
         return new Result(votes, step);
-    }
-
-    private void prefetch(List<Command> commands) {
-        var prefetch = new Prefetch<>(Stored::object);
-        for (Command command : commands) {
-            if (command instanceof Command.Validate validate) {
-                for (Part part : validate.attempt().parts()) {
-                    state.share(part.share())
-                            .prefetch(prefetch, part, validate.attempt().snapshot());
-                }
-            }
-        }
-        prefetch.finish();
     }
 
     private @Nullable Vote apply(Command command) {

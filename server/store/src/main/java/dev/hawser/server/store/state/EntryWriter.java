@@ -7,16 +7,17 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Workspace;
+import dev.hawser.server.shares.ShareObjects;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one commit's changes to one share, and notes them down as an entry of the share's log. */
 final class EntryWriter implements Workspace {
-    private final StoredShare share;
+    private final ShareObjects share;
     private final long time;
     private final ByteWriter changes;
 
     /** Takes an empty writer to collect the changes in. */
-    EntryWriter(StoredShare share, long time, ByteWriter changes) {
+    EntryWriter(ShareObjects share, long time, ByteWriter changes) {
         this.changes = changes;
         this.share = share;
         this.time = time;

@@ -10,12 +10,11 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A group's state, frozen, as chunks that each start with their kind: one header, then the prepared attempts, the ledger
- * and the shares. Freezing copies only the few changes that are pending, so it does not stall commits.
+ * and the shares. Freezing copies no objects, so it does not stall commits.
  */
 public final class GroupCheckpoint implements StateMachine.Checkpoint {
     private static final int VERSION = 2;
@@ -47,10 +46,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 prepared.stream().map(GroupCheckpoint::encode).iterator());
         add(prefix(Kind.LEDGER), state.ledger.chunks(chunkBytes));
         state.shares.forEach((id, share) -> {
-            Supplier<ShareCopy> copy = share.freezeQuickly();
-            sources.add(new Source(
-                    prefix(Kind.SHARE).writeVarint(id).toArray(),
-                    () -> copy.get().chunks(chunkBytes)));
+            ShareCopy copy = share.freeze();
+            sources.add(new Source(prefix(Kind.SHARE).writeVarint(id).toArray(), () -> copy.chunks(chunkBytes)));
         });
     }
 

@@ -8,14 +8,14 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
 
-/** All that a group's replicas agree on. Only an {@link Applier} changes that, though a reader may settle a {@link StoredShare}. */
+/** All that a group's replicas agree on. Only an {@link Applier} changes that. */
 public final class GroupState {
-    private static final int CHANGES_SETTLED_AT_ONCE = 2_048;
 
-    final IntMap<StoredShare> shares = new IntMap<>();
+    final IntMap<ShareObjects> shares = new IntMap<>();
     final Undecided undecided = new Undecided();
     final Ledger ledger = new Ledger();
     final long bornAfter;
@@ -25,8 +25,7 @@ public final class GroupState {
 
     final ByteWriter entryRoom = new ByteWriter();
 
-    private final WriteBehind writeBehind = new WriteBehind();
-    private final StoredShare neverWritten = new StoredShare(writeBehind);
+    private final ShareObjects neverWritten = new ShareObjects();
     long index;
     long last;
     int highestPartner;
@@ -78,15 +77,15 @@ public final class GroupState {
     }
 
     /** Returns a share's objects. A share that was never written is empty, and takes no room. */
-    public StoredShare share(int id) {
-        StoredShare share = shares.get(id);
+    public ShareObjects share(int id) {
+        ShareObjects share = shares.get(id);
         return share == null ? neverWritten : share;
     }
 
-    StoredShare shareToWrite(int id) {
-        StoredShare share = shares.get(id);
+    ShareObjects shareToWrite(int id) {
+        ShareObjects share = shares.get(id);
         if (share == null) {
-            share = new StoredShare(writeBehind);
+            share = new ShareObjects();
             shares.put(id, share);
         }
         return share;
@@ -96,15 +95,10 @@ public final class GroupState {
         return shares.size();
     }
 
-    /** Returns the number of objects. A busy group's may lack the newest, as settling all changes would hold it up. */
     public long objectCount() {
-        settleSome();
-        return shares.values().stream().mapToLong(StoredShare::settledCount).sum();
-    }
-
-    /** Does about a millisecond of the work that the shares have put off. It changes nothing that replicas must agree on. */
-    public void settleSome() {
-        writeBehind.settle(CHANGES_SETTLED_AT_ONCE);
+        return shares.values().stream()
+                .mapToLong(share -> share.objects().size())
+                .sum();
     }
 
     /** Returns what the group has said of the attempt, or null if it has said nothing. */

@@ -5,6 +5,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.shares.ShareObjects;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,7 +17,7 @@ final class Growth {
     private Growth() {}
 
     /** The answer depends only on the objects, so all replicas give the same. */
-    static boolean mayPassLimit(StoredShare share, Part part) {
+    static boolean mayPassLimit(ShareObjects share, Part part) {
         long mostBytes = share.largestBytes();
         for (Write write : part.writes()) {
             mostBytes += bytesOf(write);
@@ -24,7 +25,7 @@ final class Growth {
         return mostBytes > Fields.MAX_OBJECT_BYTES && mayPassLimitAtSomeKey(share, part);
     }
 
-    private static boolean mayPassLimitAtSomeKey(StoredShare share, Part part) {
+    private static boolean mayPassLimitAtSomeKey(ShareObjects share, Part part) {
         Map<Key, Long> writtenBytes = new HashMap<>();
         for (Write write : part.writes()) {
             long written = writtenBytes.merge(write.key(), (long) bytesOf(write), Long::sum);

@@ -9,6 +9,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TreeWorkspace;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.Stored;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,7 @@ final class Rehearsal {
         return null;
     }
 
-    private Workspace copyOf(StoredShare share) {
+    private Workspace copyOf(ShareObjects share) {
         return new TreeWorkspace<>(
                 share.freeze().objects().edit(), Stored::object, object -> new Stored(0, object), this::charge);
     }

@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ public final class Validator {
     /** Finds a read that has been, or may have been, overwritten since the snapshot. That can never be undone. */
     public @Nullable Obstacle staleRead(Attempt attempt) {
         for (Part part : attempt.parts()) {
-            StoredShare share = state.share(part.share());
+            ShareObjects share = state.share(part.share());
             boolean deletesForgotten = attempt.snapshot() < share.horizon();
             for (Span read : part.reads()) {
                 Key written = share.writtenAfter(read, attempt.snapshot());
@@ -110,7 +111,7 @@ public final class Validator {
     }
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {
-        StoredShare share = state.share(part.share());
+        ShareObjects share = state.share(part.share());
         for (Guard guard : part.guards()) {
             if (guard instanceof Guard.Between bounds) {
                 Obstacle obstacle = escrowOf(part, guard.key()).checkOwn(bounds);

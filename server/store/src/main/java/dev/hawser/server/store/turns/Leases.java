@@ -1,6 +1,11 @@
 package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.runtime.Micros;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,34 +24,44 @@ final class Leases {
     /** One holder with a long body says nothing of the way. */
     private static final long SLOWEST_TURN_MICROS = Micros.ofMillis(200);
 
-    private final TurnTimers timers = new TurnTimers(Leases::nextMean);
+    private record Lease(long endsAtMicros, Ticket ticket) {}
+
+    private final Map<Seniority, Lease> byHolder = new HashMap<>();
+    private final TreeSet<Lease> running =
+            new TreeSet<>(Comparator.comparingLong(Lease::endsAtMicros).thenComparing(lease -> lease.ticket.seniority));
+    private double usualTurnMicros;
 
     void start(Ticket ticket) {
         if (ticket.request.leaseMicros() > 0) {
-            timers.start(ticket, ticket.request.leaseMicros() + slackMicros());
+            var lease = new Lease(ticket.grantedAtMicros + ticket.request.leaseMicros() + slackMicros(), ticket);
+            byHolder.put(ticket.seniority, lease);
+            running.add(lease);
         }
     }
 
     void end(Ticket ticket, long nowMicros) {
-        timers.stop(ticket, nowMicros);
+        Lease lease = byHolder.remove(ticket.seniority);
+        if (lease != null && running.remove(lease) && nowMicros < lease.endsAtMicros) {
+            long heldMicros = Math.min(nowMicros - ticket.grantedAtMicros, SLOWEST_TURN_MICROS);
+            usualTurnMicros += SMOOTHING * (heldMicros - usualTurnMicros);
+        }
     }
 
     /** Returns a time within which most turns are used. */
     long slackMicros() {
-        return (long) (USUAL_TURNS * timers.usualMicros());
+        return (long) (USUAL_TURNS * usualTurnMicros);
     }
 
-    /** Returns a ticket whose lease has run out, or null. */
+    /** Returns a ticket whose lease has run out, each only once, or null. */
     @Nullable
     Ticket takeOverdue(long nowMicros) {
-        return timers.takeOverdue(nowMicros);
+        if (running.isEmpty() || running.first().endsAtMicros > nowMicros) {
+            return null;
+        }
+        return Objects.requireNonNull(running.pollFirst()).ticket;
     }
 
     boolean isEmpty() {
-        return timers.isEmpty();
-    }
-
-    private static double nextMean(double meanMicros, long heldMicros, boolean inTime) {
-        return inTime ? meanMicros + SMOOTHING * (Math.min(heldMicros, SLOWEST_TURN_MICROS) - meanMicros) : meanMicros;
+        return running.isEmpty();
     }
 }

@@ -43,23 +43,6 @@ final class Queues {
     }
 
     void leave(Ticket ticket) {
-        if (ticket.stage != Ticket.Stage.RACING) {
-            vacate(ticket);
-        }
-        ticket.stage = Ticket.Stage.LEFT;
-    }
-
-    /** Lets those behind a granted ticket move up, although its turn is not over. */
-    void startRace(Ticket ticket) {
-        vacate(ticket);
-        ticket.stage = Ticket.Stage.RACING;
-    }
-
-    boolean hasOlderAtFront(Ticket ticket) {
-        return nearestOlder(ticket, frontClaims, Claim.Mode::conflictsWith) != null;
-    }
-
-    private void vacate(Ticket ticket) {
         allClaims.remove(ticket.claims(), ticket.seniority);
         moveTo(Ticket.Stage.LEFT, ticket);
         if (ticket.ahead != null) {

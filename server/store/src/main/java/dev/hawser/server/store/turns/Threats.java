@@ -2,13 +2,10 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.server.store.state.ClaimTable;
 import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.Obstacle;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,38 +39,6 @@ final class Threats {
         }
         // If an older transaction is going to overwrite what this one read, waiting for it is useless.
         return spoiled != null && doomed ? new Obstacle(spoiled.denial(), false) : spoiled;
-    }
-
-    /** Finds an attempt on its way into the log that writes what this one read. Logging this one would only hold up the next. */
-    @Nullable
-    Obstacle admittedWriteTo(Attempt attempt) {
-        var own = new ClaimTable<Seniority>(Comparator.naturalOrder());
-        own.add(Claim.of(attempt), new Seniority(attempt.rank(), attempt.id()));
-        for (Command.Validate admitted : admittedAttempts.get()) {
-            if (!own.concerns(admitted.attempt())) {
-                continue;
-            }
-            for (Claim claim : Claim.of(admitted.attempt())) {
-                ClaimTable.Held<Seniority> read = own.find(claim, held -> spoils(claim, false, held.claim()));
-                if (read != null) {
-                    return Obstacle.lasting(Denial.Reason.BLOCKED, claim.share(), read.keySharedWith(claim));
-                }
-            }
-        }
-        return null;
-    }
-
-    /** Finds the granted tickets that lose if the given one's attempt comes first. */
-    Set<Ticket> grantedSpoiledBy(Ticket winner) {
-        Set<Ticket> spoiled = new LinkedHashSet<>();
-        for (Claim claim : winner.claims()) {
-            queues.grantedClaims.forEachOverlapping(claim, held -> {
-                if (spoils(claim, false, held.claim())) {
-                    spoiled.add(queues.ticketOf(held));
-                }
-            });
-        }
-        return spoiled;
     }
 
     /** Finds the tickets at the front that an attempt on its way into the log could spoil. */

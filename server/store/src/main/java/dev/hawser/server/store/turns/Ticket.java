@@ -18,8 +18,6 @@ final class Ticket {
         /** It waits only for attempts to be decided. */
         AT_FRONT,
         GRANTED,
-        /** It was granted and has given up its place, but its holder may still come first. See {@link Races}. */
-        RACING,
         LEFT
     }
 
@@ -56,18 +54,8 @@ final class Ticket {
         return hasBeenBehind && nowMicros - queuedAtMicros > request.patienceMicros();
     }
 
-    /** Tells whether a ticket waits behind this one, and another behind that. */
-    boolean leadsQueue() {
-        for (Ticket next : behind) {
-            if (next.stage == Stage.BEHIND && !next.behind.isEmpty()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     boolean hasBeenGranted() {
-        return stage == Stage.GRANTED || stage == Stage.RACING;
+        return stage == Stage.GRANTED;
     }
 
     List<Claim> claims() {

@@ -7,12 +7,12 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.state.ClaimTable;
 import dev.hawser.server.store.state.Command;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
 import dev.hawser.server.store.state.Prepared;
-import dev.hawser.server.store.state.StoredShare;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -48,16 +48,12 @@ public final class Turns {
 
         /** Hears that a ticket waits behind one that is itself waiting behind another. */
         default void onLongQueue() {}
-
-        /** Hears that a ticket waits for nothing more than an attempt that has just been admitted. */
-        default void onNear(Mailbox lane, TxId id) {}
     }
 
     private final GroupState state;
     private final Host host;
     private final Map<TxId, Ticket> tickets = new LinkedHashMap<>();
     private final Leases leases = new Leases();
-    private final Races races = new Races();
     private final Queues queues;
     private final Threats threats;
 
@@ -95,35 +91,20 @@ public final class Turns {
         }
         tickets.remove(id);
         leases.end(ticket, host.nowMicros());
-        races.onEnded(ticket, host.nowMicros());
         queues.leave(ticket);
     }
 
-    /** Ends the turns whose leases have run out, and lets the next ones race those that are merely late. */
+    /** Ends the turns whose leases have run out. */
     public void endOverdue() {
         long now = host.nowMicros();
         for (Ticket late = leases.takeOverdue(now); late != null; late = leases.takeOverdue(now)) {
             leave(late.request.id(), Integer.MAX_VALUE);
         }
-        races.takeLate(now, queues::hasOlderAtFront).forEach(queues::startRace);
     }
 
     /** Ends the id's turn because its attempt has been admitted, whose place in the log protects it as the turn did. */
     public void handOn(TxId id) {
-        Ticket ticket = tickets.get(id);
-        if (ticket == null) {
-            return;
-        }
-        if (ticket.stage == Ticket.Stage.RACING) {
-            // It has won, so the queue need not wait for the attempt of the one that it raced.
-            threats.grantedSpoiledBy(ticket).forEach(queues::startRace);
-        }
         leave(id, Integer.MAX_VALUE);
-        for (Ticket next : ticket.behind) {
-            if (next.stage == Ticket.Stage.AT_FRONT) {
-                host.onNear(next.lane, next.request.id());
-            }
-        }
     }
 
     public void dropLapsed() {
@@ -146,11 +127,9 @@ public final class Turns {
         return ticket != null && !ticket.behind.isEmpty();
     }
 
-    /** Returns what the attempt must give way to, or null: an older turn, or the winner of its race. */
+    /** Returns the older turn that the attempt must give way to, or null. */
     public @Nullable Obstacle holdOff(Attempt attempt, boolean leavesMarks) {
-        Ticket own = tickets.get(attempt.id());
-        Obstacle winner = own != null && own.stage == Ticket.Stage.RACING ? threats.admittedWriteTo(attempt) : null;
-        return winner != null ? winner : threats.olderTurn(attempt, own, leavesMarks);
+        return threats.olderTurn(attempt, tickets.get(attempt.id()), leavesMarks);
     }
 
     /** Grants the turns that have come. */
@@ -164,7 +143,6 @@ public final class Turns {
             if (!threatened.contains(ticket.seniority) && isClear(ticket) && queues.tryGrant(ticket)) {
                 ticket.grantedAtMicros = host.nowMicros();
                 leases.start(ticket);
-                races.onGranted(ticket);
                 sendGrant(ticket);
             }
         }
@@ -221,7 +199,7 @@ public final class Turns {
         long time = 0;
         for (Claim claim : ticket.claims()) {
             if (claim.mode() == Claim.Mode.READ) {
-                StoredShare share = state.share(claim.share());
+                ShareObjects share = state.share(claim.share());
                 long written = claim.span() instanceof Key key ? share.lastWriteOf(key) : share.lastWrite();
                 time = Math.max(time, Math.max(written, share.horizon()));
             }

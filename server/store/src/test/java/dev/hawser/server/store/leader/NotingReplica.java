@@ -7,17 +7,10 @@ import java.util.List;
 /** Counts what is proposed, and replicates nothing. */
 final class NotingReplica implements Replica {
     int batches;
-    int urgentBatches;
 
     @Override
     public void propose(byte[] command) {
         batches++;
-    }
-
-    @Override
-    public void proposeUrgently(byte[] command) {
-        batches++;
-        urgentBatches++;
     }
 
     @Override

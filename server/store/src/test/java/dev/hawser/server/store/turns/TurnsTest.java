@@ -20,12 +20,10 @@ class TurnsTest {
     private static final Key HOT = Key.of("hot");
     private static final Key OTHER = Key.of("other");
     private static final long LEASE_MICROS = Micros.ofMillis(30);
-    private static final long LATE_MICROS = Micros.ofMillis(22);
 
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
     private final List<Command.Validate> admitted = new ArrayList<>();
-    private final List<TxId> near = new ArrayList<>();
     private long now;
     private final Turns turns = new Turns(group.state(), new Turns.Host() {
         @Override
@@ -41,11 +39,6 @@ class TurnsTest {
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
             granted.add(request.id());
-        }
-
-        @Override
-        public void onNear(Mailbox lane, TxId id) {
-            near.add(id);
         }
     });
 
@@ -66,20 +59,6 @@ class TurnsTest {
         admitted.clear();
         turns.grantReady();
         assertThat(granted).containsExactly(first.id(), second.id());
-    }
-
-    @Test
-    void onlyTheNextInTheQueueHearsThatItsTurnIsNear() {
-        Attempt first = increment();
-        Attempt second = increment();
-        queue(first);
-        queue(second);
-        queue(increment());
-
-        turns.handOn(first.id());
-
-        assertThat(near).containsExactly(second.id());
-        assertThat(granted).containsExactly(first.id());
     }
 
     @Test
@@ -186,84 +165,6 @@ class TurnsTest {
         turns.grantReady();
 
         assertThat(granted).containsExactly(holder.id(), patient.id());
-    }
-
-    @Test
-    void aLateHolderAtTheHeadOfAQueueIsRacedByTheNext() {
-        List<Attempt> queue = queueWithHistory();
-
-        passTime(LATE_MICROS - 1);
-        assertThat(granted).endsWith(queue.get(0).id());
-
-        passTime(1);
-        assertThat(granted).endsWith(queue.get(0).id(), queue.get(1).id());
-    }
-
-    @Test
-    void whenTheLateHolderWinsTheQueueDoesNotWaitForTheLoser() {
-        List<Attempt> queue = queueWithHistory();
-        passTime(LATE_MICROS);
-
-        assertThat(turns.holdOff(queue.get(0), false)).isNull();
-        turns.handOn(queue.get(0).id());
-        turns.grantReady();
-
-        assertThat(granted).endsWith(queue.get(1).id(), queue.get(2).id());
-    }
-
-    @Test
-    void theLoserOfARaceIsKeptOutOfTheLogWhileTheWinnerIsOnItsWay() {
-        List<Attempt> queue = queueWithHistory();
-        passTime(LATE_MICROS);
-
-        turns.handOn(queue.get(1).id());
-        admitted.add(new Command.Validate(List.of(1), queue.get(1), true));
-
-        assertThat(turns.holdOff(queue.get(0), false)).isNotNull();
-    }
-
-    @Test
-    void racesStopWhenTheyWouldWasteOverASixthOfTheRuns() {
-        queueWithHistory();
-        granted.clear();
-
-        passTime(LATE_MICROS);
-        passTime(LATE_MICROS);
-
-        assertThat(granted).as("nine turns have earned one race").hasSize(1);
-    }
-
-    @Test
-    void aHolderIsNotRacedByAnOlderTicketThatWouldShutItOut() {
-        Attempt returningLoser = increment();
-        List<Attempt> queue = queueWithHistory();
-        passTime(1_000);
-        queue(returningLoser);
-
-        now += LATE_MICROS;
-        turns.endOverdue();
-
-        assertThat(turns.holdOff(queue.get(0), false))
-                .as("it still has its turn")
-                .isNull();
-        assertThat(turns.isAwaited(returningLoser.id()))
-                .as("the queue has not moved up")
-                .isFalse();
-    }
-
-    /** Serves eight quick turns, and returns those who still queue. The first has just been granted. */
-    private List<Attempt> queueWithHistory() {
-        List<Attempt> queue = new ArrayList<>();
-        for (int i = 0; i < 16; i++) {
-            queue.add(increment());
-            queue(queue.get(i));
-        }
-        for (int i = 0; i < 8; i++) {
-            passTime(1_000);
-            turns.handOn(queue.remove(0).id());
-            turns.grantReady();
-        }
-        return queue;
     }
 
     private void passTime(long micros) {
