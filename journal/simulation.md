@@ -106,8 +106,12 @@ in later runs, with a closed time for each share.
 | 32. An open does not say how far a shortcut has got | 221 | the client's own invariant | not run |
 | 33. A catch-up is applied below the view | 365 | model: replay differs | not run |
 | 34. `Latest` trusts the closed times, which pass an attempt once its time is known | | understated age; also `LatestTimesTest` | 498 |
-| 35. A new leader ignores what the last may have [pledged](pledges.md) | | only `PledgesTest` catches it | **none in 1,000** |
+| 35. A new leader ignores what the last may have [pledged](pledges.md) | | `LateMessagesTest`: a commit below the pledge | **none in 1,000** |
 | 36. A pledge passes a batch in flight | | the hub's own invariant | 1 |
+| 37. An answer to a gateway's earlier run is believed | | `LateMessagesTest`: a share opens without a confirmed commit | **none in 300** |
+| 38. A read-only attempt's guards are not reads | | `LateMessagesTest`: guards pass that never held together | **none in 300** |
+
+A trap that seeds do not reach names a test in its patch, and `run.sh` demands that this test fails with it.
 
 ### What the survivors taught
 
@@ -121,6 +125,11 @@ At first 2, 7, 12, 16 and 25 survived 1,500 seeds each.
 - 12 came back to life when leaders began to pull their clocks up to a commit's time before logging it, which makes the rule redundant. The patch now removes both.
 - 2 needed an outage that outlasts the long retention.
 - 25 needs a partition within the few milliseconds for which a move leaves a change of members uncommitted. Faults don't aim there yet.
+- 35, 37 and 38 are caught by stories on whole servers. An outside review planted 37 and 38, and no test noticed them.
+  - 35 needs a successor whose cluster time is less than a pledge's reach beyond `last`, but an election alone takes longer than that, and every parcel carries a clock.
+    The story has a lone replica restart, so that it takes its time from its log, and hands it an attempt that was sent before the pledge.
+  - 37 needs a parcel that outlives a restart. The story keeps every answer to a gateway, and delivers them all to each later run. Either half of the check can be removed alone, and a story fails for each.
+  - No seed can reach 38, because the Java client sends guards only together with writes. The story speaks the wire format itself.
 
 ## Coverage
 

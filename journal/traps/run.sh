@@ -4,6 +4,8 @@
 #   journal/traps/run.sh [PATCH...]     default: all of them
 #   SEEDS=5000 THREADS=8                how many seeds a trap may survive, and how many run at once
 #
+# A trap that random seeds do not reach has a line "Test: SomeTest" above its changes, and that test must fail instead.
+#
 # Prints one line for each trap, and exits non-zero if one survives or no longer applies. The sources are not touched.
 set -euo pipefail
 
@@ -35,12 +37,35 @@ simulate() {
   java -XX:+UseParallelGC -cp "$classes$scratch/lib/*" dev.hawser.cli.HawserCommand simulate "$@"
 }
 
+# Prints the first failure of a test, which runs with the trap in a scratch copy of the whole repository.
+first_failure() {
+  local patch=$1 test=$2 source
+  if [[ ! -d $scratch/tree ]]; then
+    mkdir "$scratch/tree"
+    (cd "$root" && git ls-files -z --cached --others --exclude-standard | tar -c --null --ignore-failed-read -T -) |
+      tar -x -C "$scratch/tree"
+  fi
+  source=$(cd "$scratch/tree" && find . -name "$test.java" -print -quit)
+  patch --silent -p1 -d "$scratch/tree" <"$patch"
+  (cd "$scratch/tree" && mvn --batch-mode --quiet -Pquick --projects "${source%%/src/*}" --also-make test \
+    -Dtest="$test" -Dsurefire.failIfNoSpecifiedTests=false 2>&1) >"$scratch/test.log" || true
+  patch --silent --reverse -p1 -d "$scratch/tree" <"$patch"
+  sed -n "s/^\[ERROR\]   \($test[.>].*\)/\1/p" "$scratch/test.log" | head -n 1 | cut -c1-200
+}
+
 status=0
 for patch in "$@"; do
   name=$(basename "$patch" .patch)
   if ! plant "$patch" >&2; then
     echo "$name | NO LONGER APPLIES"
     status=1
+    continue
+  fi
+  test=$(sed -n 's/^Test: //p' "$patch")
+  if [[ -n $test ]]; then
+    failure=$(first_failure "$patch" "$test")
+    echo "$name | ${failure:-SURVIVED $test}"
+    [[ -n $failure ]] || status=1
     continue
   fi
   output=$(simulate "$scratch/classes:" --seeds "${SEEDS:-5000}" --max-failures 1 ${THREADS:+--threads "$THREADS"}) || true

@@ -6,7 +6,9 @@ import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
@@ -34,14 +36,25 @@ public final class Forgery implements Link.Listener {
 
     /** Adds one to a counter in each of the shares, and returns the verdict. */
     public CompletableFuture<Message> submit(TransactionId id, String counter) {
-        List<Write> writes = List.of(
-                new Change.Add(CollectionKey.of(counter, CollectionKind.COUNTER).prefix(), 1));
+        return submit(id, 0, List.of(), List.of(new Change.Add(keyOf(counter), 1)));
+    }
+
+    /** Only requires a counter in each of the shares to have this value, which the library has no call for. */
+    public CompletableFuture<Message> require(TransactionId id, long snapshot, String counter, long value) {
+        return submit(id, snapshot, List.of(new Guard.Between(keyOf(counter), value, value)), List.of());
+    }
+
+    private CompletableFuture<Message> submit(TransactionId id, long snapshot, List<Guard> guards, List<Write> writes) {
         List<Part> parts = shareIds.stream()
                 .sorted()
-                .map(share -> new Part(share, List.of(), List.of(), writes))
+                .map(share -> new Part(share, List.of(), guards, writes))
                 .toList();
-        link.send(new ToGateway.Submit(new Attempt(TransactionIds.toKernel(id), 1, 0, 0, 0, parts)).encode());
+        link.send(new ToGateway.Submit(new Attempt(TransactionIds.toKernel(id), 1, 0, snapshot, 0, parts)).encode());
         return verdict;
+    }
+
+    private static Key keyOf(String counter) {
+        return CollectionKey.of(counter, CollectionKind.COUNTER).prefix();
     }
 
     @Override

@@ -41,6 +41,22 @@ public final class Wiretap {
                 .tap((from, to, parcel) -> unpack(to, parcel).stream().noneMatch(message -> lost.test(to, message)));
     }
 
+    /**
+     * Keeps each parcel between servers that holds such a message, without losing it.
+     *
+     * @return a growing list, each of whose elements delivers one of the parcels again
+     */
+    public static List<Runnable> keep(SimulatedCluster cluster, BiPredicate<Mailbox, Message> kept) {
+        List<Runnable> deliveries = new ArrayList<>();
+        cluster.meshes().tap((from, to, parcel) -> {
+            if (unpack(to, parcel).stream().anyMatch(message -> kept.test(to, message))) {
+                deliveries.add(() -> cluster.meshes().deliverLate(from, to, parcel));
+            }
+            return true;
+        });
+        return deliveries;
+    }
+
     /** Tells whether it carries a part or a vote. */
     public static boolean isStepOfACommit(Message message) {
         return message instanceof ToGroup.Validate

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Carries messages between servers, as badly as the weather says. */
 public final class Meshes {
@@ -37,6 +38,12 @@ public final class Meshes {
     public Runnable tap(Tap tap) {
         taps.add(tap);
         return () -> taps.remove(tap);
+    }
+
+    /** Delivers a message that a tap has kept, as the network may at any time after it was sent. No tap sees it again. */
+    public void deliverLate(int fromServer, Mailbox to, byte[] message) {
+        Objects.requireNonNull(endpoints.get(to.server()))
+                .deliver(Objects.requireNonNull(endpoints.get(fromServer)), to, message);
     }
 
     private void carry(Endpoint from, Mailbox to, byte[] message) {
