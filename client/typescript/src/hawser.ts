@@ -119,13 +119,17 @@ export class Hawser {
     }
   }
 
-  /** Calls the watcher after each change from now on. One call may stand for several commits, never for part of one. */
+  /**
+   * Calls the watcher after each change to an open share from now on. One call may stand for several commits, never for
+   * part of one. What it throws is logged to the console, and it stays subscribed.
+   */
   watch(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
     let seen = this.snapshot();
     return this.#engine.viewListeners.add(() => {
       const changes = { before: seen, after: this.snapshot() };
+      if (this.state === 'closed' || !changes.after.hasChangedSince(seen)) return;
       seen = changes.after;
-      if (changes.after.copies !== changes.before.copies) watcher(seen, changes);
+      watcher(seen, changes);
     });
   }
 

@@ -1,4 +1,4 @@
-import { expect, test, vi } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import { InDoubtError } from '../src/index.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
@@ -46,6 +46,49 @@ test('a frame that comes before the welcome is not shown', async () => {
   await gateway.endFrame(101);
 
   expect(hawser.snapshot().time).toBe(100);
+});
+
+test('what a watcher throws is logged, and is no uncaught exception', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const logged = vi.spyOn(console, 'error').mockImplementation(() => {});
+  onTestFinished(() => logged.mockRestore());
+  const failure = new Error('as scripted');
+  hawser.watch(() => {
+    throw failure;
+  });
+
+  await gateway.entry(1, 150, putSlot('a', 'x'));
+  await gateway.endFrame(200);
+
+  expect(logged).toHaveBeenCalledExactlyOnceWith(expect.any(String), failure);
+});
+
+test('a watcher hears nothing of a share once it is closed', async () => {
+  const { gateway, hawser, shares, yard } = await ScriptedGateway.start();
+  const changed: string[][] = [];
+  await gateway.entry(1, 150, putSlot('a', 'x'));
+  await gateway.endFrame(200);
+  hawser.watch((_, changes) => changed.push(yard.changedKeys(changes)));
+
+  shares[0]!.close();
+  await gateway.endFrame(300);
+  expect(changed).toEqual([]);
+
+  await gateway.entry(2, 350, putSlot('b', 'y'));
+  await gateway.endFrame(400);
+  expect(changed).toEqual([[]]);
+});
+
+test('a watcher is not called once the connection is closed', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const watcher = vi.fn();
+  hawser.watch(() => hawser.close());
+  hawser.watch(watcher);
+
+  await gateway.entry(1, 150, putSlot('a', 'x'));
+  await gateway.endFrame(200);
+
+  expect(watcher).not.toHaveBeenCalled();
 });
 
 test('a fresh copy replaces all that was held, and watchers learn what differs', async () => {

@@ -34,8 +34,10 @@ export abstract class SharedCollection {
     return !this.changed(changes).next().done;
   }
 
-  protected changed({ before, after }: Changes): Generator<Key> {
-    return diff(before.copies.get(this.share)?.tree, after.copies.get(this.share)?.tree, this.range);
+  /** Closing a share deletes nothing, so one that is no longer open has no changes. */
+  protected *changed({ before, after }: Changes): Generator<Key> {
+    const copy = after.copies.get(this.share);
+    if (copy) yield* diff(before.copies.get(this.share)?.tree, copy.tree, this.range);
   }
 
   protected stored(context: ReadContext, range = this.range, limit?: number): Entry[] {

@@ -43,6 +43,11 @@ export class Snapshot implements ReadContext {
     return copy;
   }
 
+  /** @internal A share that has been closed since is no change. */
+  hasChangedSince({ copies }: Snapshot): boolean {
+    return this.copies !== copies && [...this.copies].some(([name, copy]) => copy !== copies.get(name));
+  }
+
   /** @internal */
   isInDoubt(id: TransactionId): boolean {
     return [...this.copies.values()].some((copy) => copy.doubts.some((doubt) => doubt.id === id));

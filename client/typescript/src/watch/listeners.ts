@@ -17,8 +17,18 @@ export class Listeners {
     this.#isDue = true;
     queueMicrotask(() => {
       this.#isDue = false;
-      // A microtask each: one that throws is reported as uncaught, and does not keep the rest from running.
-      for (const callback of this.#callbacks) queueMicrotask(() => this.#callbacks.has(callback) && callback());
+      for (const callback of [...this.#callbacks]) {
+        if (this.#callbacks.has(callback)) runGuarded(callback);
+      }
     });
+  }
+}
+
+/** An uncaught exception would end a Node process, and with it the transactions that wait for their outcomes. */
+function runGuarded(callback: () => void): void {
+  try {
+    callback();
+  } catch (failure) {
+    console.error('A Hawser watcher failed. It stays subscribed.', failure);
   }
 }

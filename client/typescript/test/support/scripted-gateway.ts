@@ -46,8 +46,9 @@ export class ScriptedGateway {
     const opening = hawser.open(['yard', 'ship']);
     await gateway.#say(new Writer().byte(4).varint(1).varint(2).varint(1).varint(2));
     await gateway.endFrame(100);
-    const [yard, ship] = (await opening).map((share) => share.map<string>('slots'));
-    return { gateway, hawser, yard: yard!, ship: ship! };
+    const shares = await opening;
+    const [yard, ship] = shares.map((share) => share.map<string>('slots'));
+    return { gateway, hawser, shares, yard: yard!, ship: ship! };
   }
 
   /** The view that the process asked to resume from. */

@@ -156,10 +156,18 @@ public interface Hawser extends AutoCloseable {
     /**
      * Tells the watcher of every change to the open shares, in whole commits and in order. Calls are made on the
      * executor, one at a time. The first has the current snapshot, as a catch-up. A watcher that falls behind gets
-     * {@linkplain Changes#isCatchUp a catch-up} in place of what it missed, and holds nobody up. An exception from it is
-     * logged, and it stays subscribed.
+     * {@linkplain Changes#isCatchUp a catch-up} in place of what it missed, and holds nobody up. Whatever it throws is
+     * logged, and it stays subscribed. A call that begins after a share has been closed has nothing of that share.
+     *
+     * <p>A watcher may block, unless its executor is the {@linkplain HawserBuilder#executor connection's}, or runs it on
+     * the thread that hands it over, as {@code Runnable::run} does.
      */
     Subscription watch(Executor executor, Watcher watcher);
+
+    /** Does what {@link #watch(Executor, Watcher)} does, on a thread of the library's where the watcher may block. */
+    default Subscription watch(Watcher watcher) {
+        return watch(DefaultExecutors.WATCHERS, watcher);
+    }
 
     /**
      * Runs a read-only block now, and again whenever something that it last read has changed, and gives each result to
@@ -170,11 +178,22 @@ public interface Hawser extends AutoCloseable {
         return watch(executor, new LiveQuery<T>(query, listener));
     }
 
+    /** Does what {@link #liveQuery(Executor, Function, Consumer)} does, on a thread where the listener may block. */
+    default <T extends @Nullable Object> Subscription liveQuery(
+            Function<Snapshot, T> query, Consumer<? super T> listener) {
+        return liveQuery(DefaultExecutors.WATCHERS, query, listener);
+    }
+
     /** Returns the state of the connection now. */
     ConnectionState state();
 
     /** Tells the listener the current state and then each new one, on the executor, one at a time. */
     Subscription watchState(Executor executor, Consumer<ConnectionState> listener);
+
+    /** Does what {@link #watchState(Executor, Consumer)} does, on a thread where the listener may block. */
+    default Subscription watchState(Consumer<ConnectionState> listener) {
+        return watchState(DefaultExecutors.WATCHERS, listener);
+    }
 
     /**
      * Runs an operator's command, such as {@code status}, and returns its answer as JSON. Blocks.
@@ -184,7 +203,10 @@ public interface Hawser extends AutoCloseable {
      */
     String admin(String command, String argumentsJson);
 
-    /** Disconnects for good. Transactions in flight end as refused or unknown. Held snapshots stay readable. */
+    /**
+     * Disconnects for good. Transactions in flight end as refused or unknown, and watchers of changes get no further call.
+     * Held snapshots stay readable.
+     */
     @Override
     void close();
 

@@ -5,11 +5,11 @@ import dev.hawser.client.Connector;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,8 @@ public final class HawserBuilder {
     private Supplier<String> token = () -> "";
     private boolean tls;
     private @Nullable Path trustedCertificates;
-    private @Nullable OutcomeListener outcomeListener;
-    private Executor executor = ForkJoinPool.commonPool();
+    private final List<OutcomeListener> outcomeListeners = new ArrayList<>();
+    private Executor executor = DefaultExecutors.WORK;
     private boolean learnsGateways = true;
     private boolean takesShortcuts = true;
     private boolean operator;
@@ -100,7 +100,8 @@ public final class HawserBuilder {
 
     /**
      * Sets where the bodies of asynchronous transactions run, where futures complete, and where busy shares' copies are
-     * compacted, which takes a few milliseconds at a time. The default is the common fork-join pool. {@code
+     * compacted, which takes a few milliseconds at a time. The default is a pool of the library's own, with a
+     * thread for each core. Give watchers that may block another executor than this one. {@code
      * Runnable::run} saves a handoff, but runs all that on the connection's own thread, where they must be brief.
      */
     public HawserBuilder executor(Executor executor) {
@@ -108,9 +109,9 @@ public final class HawserBuilder {
         return this;
     }
 
-    /** Tells the listener how every transaction ends, before its caller is told. */
+    /** Adds a listener that is told how every transaction ends, before its caller is told. */
     public HawserBuilder onOutcome(OutcomeListener listener) {
-        this.outcomeListener = Objects.requireNonNull(listener);
+        outcomeListeners.add(Objects.requireNonNull(listener));
         return this;
     }
 
@@ -133,7 +134,7 @@ public final class HawserBuilder {
                         learnsGateways,
                         takesShortcuts,
                         operator),
-                outcomeListener);
+                List.copyOf(outcomeListeners));
     }
 
     static Duration requirePositive(Duration duration, String what) {

@@ -4,8 +4,8 @@ package dev.hawser;
 @FunctionalInterface
 public interface OutcomeListener {
     /**
-     * Is called on any thread, the connection's own included, and must not block. A transaction whose
-     * body threw has no outcome.
+     * Is called on any thread, the connection's own included, and must not block. Whatever it throws is
+     * logged, and changes nothing. A transaction whose body threw has no outcome.
      *
      * @param label from the transaction's {@linkplain TransactionOptions#labelled options}
      * @param elapsedNanos from its start to its outcome, reruns included

@@ -63,7 +63,7 @@ public interface Share extends AutoCloseable {
     }
 
     /**
-     * Drops the live copy, without blocking. Held snapshots keep it. Transactions that use it from now on throw {@link
+     * Drops the live copy, without blocking. Held snapshots keep it, and watchers hear no more of it. Transactions that use it from now on throw {@link
      * ShareNotOpenException}. Its collections work again if it is opened again.
      */
     @Override

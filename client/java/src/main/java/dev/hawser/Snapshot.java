@@ -18,7 +18,8 @@ public interface Snapshot extends ReadContext {
 
     /**
      * Returns how stale this snapshot may be: it holds every commit that was confirmed longer ago than this. The age
-     * grows as time passes, is measured on this process's clock alone, and never understates.
+     * grows as time passes, also while the machine sleeps. It is measured on this machine's clocks alone, and never
+     * understates.
      */
     Duration age();
 

@@ -10,6 +10,7 @@ import dev.hawser.net.NettyLoop;
 import dev.hawser.net.Tls;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -21,12 +22,12 @@ public final class Connector {
     private Connector() {}
 
     /** Starts a client, and blocks until a gateway has accepted it. */
-    public static Hawser connect(ClientSettings settings, @Nullable OutcomeListener outcomeListener) {
+    public static Hawser connect(ClientSettings settings, List<OutcomeListener> outcomeListeners) {
         if (NettyLoop.current() != null) {
             throw new IllegalStateException(
                     "Connecting blocks, and would stop the connection's thread on which it was called.");
         }
-        HawserClient client = start(settings, outcomeListener);
+        HawserClient client = start(settings, outcomeListeners);
         try {
             client.connected().get(ClientSettings.toMicros(settings.connectTimeout()), TimeUnit.MICROSECONDS);
             return client;
@@ -44,12 +45,12 @@ public final class Connector {
         }
     }
 
-    private static HawserClient start(ClientSettings settings, @Nullable OutcomeListener outcomeListener) {
+    private static HawserClient start(ClientSettings settings, List<OutcomeListener> outcomeListeners) {
         SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
         NettyLoop loop = ClientLoops.acquire();
         try {
             var client = new HawserClient(
-                    settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null, outcomeListener);
+                    settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null, outcomeListeners);
             client.closed().thenRun(() -> ClientLoops.release(loop));
             return client;
         } catch (RuntimeException tokenSupplierFailed) {

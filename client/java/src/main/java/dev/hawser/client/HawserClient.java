@@ -14,6 +14,7 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
+import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -29,7 +30,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** The one implementation of {@link Hawser}: it carries calls from the application's threads to an {@link Engine}. */
 public final class HawserClient implements Hawser {
@@ -38,7 +38,7 @@ public final class HawserClient implements Hawser {
     private final Engine engine;
     private final Loop loop;
     private final BooleanSupplier mayBlock;
-    private final @Nullable OutcomeListener outcomeListener;
+    private final List<OutcomeListener> outcomeListeners;
     private volatile boolean closing;
 
     HawserClient(
@@ -46,9 +46,9 @@ public final class HawserClient implements Hawser {
             Loop loop,
             Dialer dialer,
             BooleanSupplier mayBlock,
-            @Nullable OutcomeListener outcomeListener) {
+            List<OutcomeListener> outcomeListeners) {
         this.loop = loop;
-        this.outcomeListener = outcomeListener;
+        this.outcomeListeners = outcomeListeners;
         this.mayBlock = mayBlock;
         engine = new Engine(settings, loop, dialer);
         engine.inbox.post(engine.connection::start);
@@ -59,7 +59,7 @@ public final class HawserClient implements Hawser {
      * until it is closed, and throws from every call that would block.
      */
     public static HawserClient start(ClientSettings settings, Loop loop, Dialer dialer) {
-        return new HawserClient(settings, loop, dialer, () -> false, null);
+        return new HawserClient(settings, loop, dialer, () -> false, List.of());
     }
 
     /** Completes on the loop, when a gateway first accepts the client, or rejects its token or version. */
@@ -117,7 +117,7 @@ public final class HawserClient implements Hawser {
     @Override
     public <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(
             TransactionOptions options, Function<Transaction, T> body) {
-        if (outcomeListener == null) {
+        if (outcomeListeners.isEmpty()) {
             return engine.bodies.start(options, body);
         }
         long startMicros = loop.nowMicros();
@@ -126,13 +126,12 @@ public final class HawserClient implements Hawser {
 
     private <T extends @Nullable Object> Outcome<T> reported(
             TransactionOptions options, long startMicros, Outcome<T> outcome) {
-        if (outcomeListener != null) {
+        for (OutcomeListener listener : outcomeListeners) {
             try {
-                outcomeListener.onOutcome(
+                listener.onOutcome(
                         options.label(), outcome, TimeUnit.MICROSECONDS.toNanos(loop.nowMicros() - startMicros));
-            } catch (RuntimeException failure) {
-                // It must not hide from the caller that the transaction has committed.
-                LoggerFactory.getLogger(HawserClient.class).error("An outcome listener failed", failure);
+            } catch (Throwable failure) {
+                ListenerFailures.report("An outcome listener failed. The transaction's outcome stands.", failure);
             }
         }
         return outcome;
@@ -192,6 +191,7 @@ public final class HawserClient implements Hawser {
     @Override
     public void close() {
         closing = true;
+        engine.watchers.endChanges();
         engine.inbox.post(() -> engine.close(CLOSED));
     }
 

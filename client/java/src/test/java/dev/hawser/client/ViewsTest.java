@@ -65,6 +65,35 @@ class ViewsTest extends ClientStory {
     }
 
     @Test
+    void theAgeCountsTheTimeThatTheMachineSlept() {
+        loop.passMillis(1_000);
+        long probeBeforeSleep = gateway.lastProbe;
+        gateway.send(new ToProcess.FrameEnd(101, probeBeforeSleep));
+
+        loop.moveWallClockMillis(30_000);
+        assertThat(client.snapshot().age().toMillis()).isEqualTo(30_000);
+
+        // This frame lay in the socket's buffer during the sleep.
+        gateway.send(new ToProcess.FrameEnd(102, probeBeforeSleep));
+        assertThat(client.snapshot().age().toMillis()).isEqualTo(30_000);
+
+        loop.passMillis(250);
+        gateway.send(new ToProcess.FrameEnd(103, gateway.lastProbe));
+        assertThat(client.snapshot().age().toMillis()).isZero();
+    }
+
+    @Test
+    void aWallClockThatIsSetBackDoesNotShortenTheAge() {
+        loop.passMillis(1_000);
+        gateway.send(new ToProcess.FrameEnd(101, gateway.lastProbe));
+
+        loop.moveWallClockMillis(-30_000);
+        loop.passMillis(200);
+
+        assertThat(client.snapshot().age().toMillis()).isEqualTo(200);
+    }
+
+    @Test
     void aShareLeavesAtOnceAndComesBackOnlyWithItsNewCopy() {
         yard.close();
         assertThat(client.snapshot().holds("yard")).isFalse();

@@ -129,6 +129,65 @@ class WatchersTest extends ClientStory {
         assertThat(times).containsExactly(100L, 101L);
     }
 
+    @Test
+    void changesThatWereWaitingWhenTheirShareWasClosedAreLeftOut() {
+        runWatcher();
+        gateway.send(
+                entry(YARD, 101, foreign(1), put("a", "x")), entry(BERTH, 102, foreign(2), put("b", "x")), end(102));
+
+        yard.close();
+        runWatcher();
+
+        assertThat(told.get(1).shares()).containsExactly("berth");
+        assertThat(told.get(1).commits()).hasSize(1);
+        assertThat(keys(told.get(1), "yard")).isEmpty();
+    }
+
+    @Test
+    void aCatchUpThatWasWaitingLeavesOutAClosedShareToo() {
+        yard.close();
+        runWatcher();
+
+        assertThat(told.get(0).shares()).containsExactly("berth");
+    }
+
+    @Test
+    void aWatcherIsNotCalledForAClosedShareAlone() {
+        runWatcher();
+        gateway.send(entry(YARD, 101, foreign(1), put("a", "x")), end(101));
+
+        yard.close();
+        runWatcher();
+        gateway.send(end(102));
+        runWatcher();
+
+        assertThat(told).hasSize(1);
+    }
+
+    @Test
+    void aLiveQueryLearnsThatAShareWasClosed() {
+        List<Boolean> held = new ArrayList<>();
+        client.liveQuery(loop, snapshot -> snapshot.holds("yard"), held::add);
+        loop.settle();
+
+        yard.close();
+        loop.settle();
+        gateway.send(end(101));
+
+        assertThat(held).containsExactly(true, false);
+    }
+
+    @Test
+    void aWatcherIsNotCalledOnceTheConnectionIsClosed() {
+        runWatcher();
+        gateway.send(entry(YARD, 101, foreign(1), put("a", "x")), end(101));
+
+        client.close();
+        runWatcher();
+
+        assertThat(told).hasSize(1);
+    }
+
     private void runWatcher() {
         while (!watcherThread.isEmpty()) {
             watcherThread.remove().run();

@@ -31,7 +31,7 @@ public final class HawserMetrics {
     }
 
     /**
-     * Connects as {@link HawserBuilder#connect} does, replacing the builder's outcome listener. Labels become tags, so
+     * Connects as {@link HawserBuilder#connect} does, having added an outcome listener to the builder. Labels become tags, so
      * they should be few.
      *
      * @param tags names and values in turn, which tell this connection from others in the registry

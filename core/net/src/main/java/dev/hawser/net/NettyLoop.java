@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Timer;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -61,6 +62,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public long nowMicros() {
         return (System.nanoTime() - ORIGIN_NANOS) / 1_000;
+    }
+
+    @Override
+    public long wallMicros() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
     }
 
     @Override

@@ -199,7 +199,7 @@ public final class Connection {
     }
 
     private void probe() {
-        send(new ToGateway.Probe(probes.next(loop.nowMicros())));
+        send(new ToGateway.Probe(probes.next(Moment.now(loop))));
     }
 
     private @Nullable Scout scoutFor(Session silent, int alreadyOut) {

@@ -36,7 +36,7 @@ final class Health {
     }
 
     boolean hasJustWoken() {
-        return waking.isRecent(loop.nowMicros());
+        return waking.isRecent(Moment.now(loop));
     }
 
     boolean reachesAllShares() {
@@ -50,7 +50,7 @@ final class Health {
     /** Counts a tick, and tells whether it is the first after a pause. */
     boolean tickAndWasPaused() {
         silentTicks = Math.min(silentTicks + 1, DISCONNECTED_TICKS);
-        return waking.tickAndWasPaused(loop.nowMicros());
+        return waking.tickAndWasPaused(Moment.now(loop));
     }
 
     void onSignOfLife() {

@@ -2,22 +2,20 @@ package dev.hawser.client.connection;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers when recent probes were sent, which gives views their age and turns their lease. */
 public final class Probes {
-    /** What {@link #sentMicros} gives for a probe that it does not remember. */
-    public static final long FORGOTTEN = Long.MIN_VALUE;
-
     private static final int REMEMBERED = 256;
 
-    private final long[] sentMicros = new long[REMEMBERED];
+    private final Moment[] sentAt = new Moment[REMEMBERED];
     private long latest;
     private final long[] roundTripsMicros = new long[3];
     private long answered;
 
     /** Numbers a probe that is about to be sent. Numbers keep rising from one link to the next. */
-    long next(long nowMicros) {
-        sentMicros[(int) (++latest % REMEMBERED)] = nowMicros;
+    long next(Moment now) {
+        sentAt[(int) (++latest % REMEMBERED)] = now;
         return latest;
     }
 
@@ -26,15 +24,16 @@ public final class Probes {
     }
 
     void onAnswered(long number, long nowMicros) {
-        long sent = sentMicros(number);
-        if (sent != FORGOTTEN) {
-            roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = nowMicros - sent;
+        Moment sent = sentAt(number);
+        if (sent != null) {
+            roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = nowMicros - sent.monotonicMicros();
         }
     }
 
-    public long sentMicros(long number) {
+    /** Returns when a probe was sent, or null if that was too long ago to remember. */
+    public @Nullable Moment sentAt(long number) {
         ByteReader.require(number <= latest, "a probe is named that was never sent");
-        return number == 0 || number <= latest - REMEMBERED ? FORGOTTEN : sentMicros[(int) (number % REMEMBERED)];
+        return number == 0 || number <= latest - REMEMBERED ? null : sentAt[(int) (number % REMEMBERED)];
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.hawser.client.connection;
 
+import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import java.nio.charset.StandardCharsets;
@@ -11,15 +12,12 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Holds the latest access token. The application's supplier is asked on the executor, so that a slow one delays neither
  * the loop nor a reconnect, which starts with the token at hand.
  */
 final class Tokens {
-    private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
     private static final long SHORTEST_PERIOD_MICROS = Micros.ofMillis(250);
     private static final long USUAL_PERIOD_MICROS = Micros.ofSeconds(5);
     private static final long LONGEST_PERIOD_MICROS = Micros.ofSeconds(30);
@@ -67,8 +65,8 @@ final class Tokens {
         String token = null;
         try {
             token = supplier.get();
-        } catch (RuntimeException failure) {
-            LOG.warn("The token supplier failed. The last token stays in use.", failure);
+        } catch (Throwable failure) {
+            ListenerFailures.report("The token supplier failed. The last token stays in use.", failure);
         } finally {
             String answer = token;
             loop.execute(() -> accept(answer));

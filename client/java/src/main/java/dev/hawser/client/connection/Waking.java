@@ -1,6 +1,7 @@
 package dev.hawser.client.connection;
 
 import dev.hawser.kernel.runtime.Micros;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether the process has just woken from a pause. What it knows of the gateways is then from before the pause, and
@@ -11,7 +12,7 @@ final class Waking {
     private static final long PAUSE_MICROS = Micros.ofSeconds(1);
 
     private final int graceTicks;
-    private long tickedAtMicros = Long.MAX_VALUE;
+    private @Nullable Moment tickedAt;
     private int ticksLeft;
 
     /** After a pause, the process has so many ticks to find out how things stand. */
@@ -20,19 +21,19 @@ final class Waking {
     }
 
     /** Counts a tick, and tells whether it is the first after a pause. */
-    boolean tickAndWasPaused(long nowMicros) {
-        boolean wasPaused = isTickOverdue(nowMicros);
+    boolean tickAndWasPaused(Moment now) {
+        boolean wasPaused = isTickOverdue(now);
         ticksLeft = wasPaused ? graceTicks : Math.max(0, ticksLeft - 1);
-        tickedAtMicros = nowMicros;
+        tickedAt = now;
         return wasPaused;
     }
 
     /** A call can reach the loop ahead of the first tick, so an overdue tick counts too. */
-    boolean isRecent(long nowMicros) {
-        return ticksLeft > 0 || isTickOverdue(nowMicros);
+    boolean isRecent(Moment now) {
+        return ticksLeft > 0 || isTickOverdue(now);
     }
 
-    private boolean isTickOverdue(long nowMicros) {
-        return nowMicros - PAUSE_MICROS > tickedAtMicros;
+    private boolean isTickOverdue(Moment now) {
+        return tickedAt != null && tickedAt.microsUntil(now) > PAUSE_MICROS;
     }
 }

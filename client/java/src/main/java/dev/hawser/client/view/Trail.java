@@ -60,6 +60,15 @@ public final class Trail {
         bytes = 0;
     }
 
+    public boolean touchesAShareOf(View view) {
+        for (Stretch stretch : stretches) {
+            if (view.holds(stretch.share)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean isBroken() {
         return broken;
     }

@@ -1,9 +1,11 @@
 package dev.hawser.client.view;
 
 import dev.hawser.ShareNotOpenException;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -12,26 +14,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The open shares at one time. It points to no other view, so holding it pins one old copy and no chain. */
 public final class View implements RawSnapshot {
-    private final LongSupplier clockMicros;
+    private final Loop loop;
     private final Layout layout;
     private final @Nullable ShareCopy[] copies;
     private final Stamp stamp;
 
-    private View(LongSupplier clockMicros, Layout layout, @Nullable ShareCopy[] copies, Stamp stamp) {
-        this.clockMicros = clockMicros;
+    private View(Loop loop, Layout layout, @Nullable ShareCopy[] copies, Stamp stamp) {
+        this.loop = loop;
         this.layout = layout;
         this.copies = copies;
         this.stamp = stamp;
     }
 
-    static View empty(LongSupplier clockMicros) {
-        var stamp = new Stamp(0, clockMicros.getAsLong(), Set.of());
-        return new View(clockMicros, new Layout(List.of(), Map.of()), new ShareCopy[0], stamp);
+    static View empty(Loop loop) {
+        var stamp = new Stamp(0, Moment.now(loop), Set.of());
+        return new View(loop, new Layout(List.of(), Map.of()), new ShareCopy[0], stamp);
     }
 
     /** Returns a view of just these shares. */
@@ -42,8 +43,7 @@ public final class View implements RawSnapshot {
             slots.put(share.handle.name(), handles.size());
             handles.add(share.handle);
         }
-        return new View(clockMicros, new Layout(handles, slots), new ShareCopy[handles.size()], next)
-                .updated(shares, next);
+        return new View(loop, new Layout(handles, slots), new ShareCopy[handles.size()], next).updated(shares, next);
     }
 
     /** Returns a view of the same shares, some of which have changed. */
@@ -54,7 +54,7 @@ public final class View implements RawSnapshot {
                 nextCopies[slotOf(share.handle.name())] = share.copy();
             }
         }
-        return new View(clockMicros, layout, nextCopies, next);
+        return new View(loop, layout, nextCopies, next);
     }
 
     View without(String share) {
@@ -63,7 +63,18 @@ public final class View implements RawSnapshot {
         }
         @Nullable ShareCopy[] remaining = copies.clone();
         remaining[slotOf(share)] = null;
-        return new View(clockMicros, layout, remaining, stamp);
+        return new View(loop, layout, remaining, stamp);
+    }
+
+    /** Returns this view less the shares that have been closed since it was made. */
+    public View withoutClosedShares() {
+        View view = this;
+        for (ShareHandle handle : layout.handles) {
+            if (handle.isClosed()) {
+                view = view.without(handle.name());
+            }
+        }
+        return view;
     }
 
     @Override
@@ -74,7 +85,7 @@ public final class View implements RawSnapshot {
     @Override
     public Duration age() {
         // The clock's readings are rounded down, and an age may never be.
-        return Duration.of(clockMicros.getAsLong() - stamp.freshAtMicros + 1, ChronoUnit.MICROS);
+        return Duration.of(stamp.freshAt.microsUntil(Moment.now(loop)) + 1, ChronoUnit.MICROS);
     }
 
     @Override
@@ -128,7 +139,7 @@ public final class View implements RawSnapshot {
     /**
      * What a view knows besides its shares.
      *
-     * @param freshAtMicros the view holds every commit that was confirmed before this reading of the process's clock
+     * @param freshAt the view holds every commit that was confirmed before this moment
      */
-    record Stamp(long time, long freshAtMicros, Set<TxId> inDoubt) {}
+    record Stamp(long time, Moment freshAt, Set<TxId> inDoubt) {}
 }

@@ -3,6 +3,7 @@ package dev.hawser.client.view;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -49,7 +50,7 @@ public final class Views {
     private long stagedThrough;
 
     private long receivedTime;
-    private long freshAtMicros;
+    private Moment freshAt;
     private final Set<LiveShare> adrift = new LinkedHashSet<>();
     private final List<LiveShare> unpublished = new ArrayList<>();
     private Trail trail = new Trail();
@@ -67,8 +68,8 @@ public final class Views {
         this.connection = connection;
         this.inbox = inbox;
         this.listener = listener;
-        freshAtMicros = loop.nowMicros();
-        latest = View.empty(loop::nowMicros);
+        freshAt = Moment.now(loop);
+        latest = View.empty(loop);
     }
 
     /** Returns the newest published view. Any thread may call it. */
@@ -144,7 +145,10 @@ public final class Views {
     void onFrameEnd(ToProcess.FrameEnd end) {
         invariant(end.view() >= receivedTime, "the view goes back from %d to %d", receivedTime, end.view());
         invariant(end.view() >= stagedThrough, "a frame to %d holds an entry at %d", end.view(), stagedThrough);
-        freshAtMicros = Math.max(freshAtMicros, connection.probes().sentMicros(end.probe()));
+        Moment probed = connection.probes().sentAt(end.probe());
+        if (probed != null && probed.isAfter(freshAt)) {
+            freshAt = probed;
+        }
         receivedTime = end.view();
         boolean doubtsChanged = false;
         for (LiveShare share : staging) {
@@ -265,7 +269,7 @@ public final class Views {
     }
 
     private void publish() {
-        var stamp = new View.Stamp(receivedTime, freshAtMicros, doubts.ids());
+        var stamp = new View.Stamp(receivedTime, freshAt, doubts.ids());
         View view;
         synchronized (this) {
             view = layoutStale ? latest.of(byId.values(), stamp) : latest.updated(unpublished, stamp);

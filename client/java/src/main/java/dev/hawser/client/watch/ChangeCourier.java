@@ -2,10 +2,12 @@ package dev.hawser.client.watch;
 
 import dev.hawser.Changes;
 import dev.hawser.Watcher;
+import dev.hawser.client.collections.LiveQuery;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeCourier extends Courier {
     private final Watcher watcher;
+    private final BooleanSupplier hasEnded;
     private @Nullable View seen;
     private @Nullable View caughtUp;
     private @Nullable View newest;
     private Trail trail = new Trail();
 
-    ChangeCourier(Executor executor, Watcher watcher, Consumer<Courier> onClose) {
+    ChangeCourier(Executor executor, Watcher watcher, BooleanSupplier hasEnded, Consumer<Courier> onClose) {
         super(executor, onClose);
         this.watcher = watcher;
+        this.hasEnded = hasEnded;
     }
 
     void start(View view) {
@@ -54,15 +58,22 @@ final class ChangeCourier extends Courier {
 
     @Override
     Runnable takeNews() {
-        View view = Objects.requireNonNull(caughtUp != null ? caughtUp : newest);
+        // Shares may have been closed while the news waited for the executor.
+        View view = Objects.requireNonNull(caughtUp != null ? caughtUp : newest).withoutClosedShares();
         Changes changes;
+        boolean matters = true;
         if (caughtUp != null) {
             changes = new CatchUp(seen, view);
             caughtUp = null;
         } else {
             changes = new LoggedChanges(trail, view);
+            // A live query may have asked whether a share is held, so to it a closing is a change.
+            matters = trail.touchesAShareOf(view) || watcher instanceof LiveQuery;
             trail = new Trail();
             newest = null;
+        }
+        if (!matters || hasEnded.getAsBoolean()) {
+            return () -> {};
         }
         seen = view;
         return () -> watcher.onChanges(view, changes);

@@ -1,15 +1,13 @@
 package dev.hawser.client.watch;
 
 import dev.hawser.Subscription;
+import dev.hawser.client.threads.ListenerFailures;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Calls one listener on its executor, one call at a time, for as long as a subclass has news for it. */
 abstract class Courier implements Subscription {
-    private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
 
     private final Executor executor;
     private final Consumer<Courier> onClose;
@@ -37,10 +35,13 @@ abstract class Courier implements Subscription {
         }
         try {
             executor.execute(this::deliver);
-        } catch (RejectedExecutionException fullOrShutDown) {
+        } catch (Throwable failure) {
             // The news keeps, and the next news tries again.
             synchronized (this) {
                 underWay = false;
+            }
+            if (!(failure instanceof RejectedExecutionException)) {
+                ListenerFailures.report("A watcher's executor failed. The next change tries it again.", failure);
             }
         }
     }
@@ -54,8 +55,8 @@ abstract class Courier implements Subscription {
             if (!closed) {
                 call.run();
             }
-        } catch (RuntimeException failure) {
-            LOG.error("A watcher failed. It stays subscribed.", failure);
+        } catch (Throwable failure) {
+            ListenerFailures.report("A watcher failed. It stays subscribed.", failure);
         } finally {
             synchronized (this) {
                 underWay = false;

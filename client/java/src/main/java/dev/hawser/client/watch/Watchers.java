@@ -17,6 +17,7 @@ public final class Watchers {
     private final Inbox inbox;
     private final List<ChangeCourier> ofChanges = new ArrayList<>();
     private final List<StateCourier> ofState = new ArrayList<>();
+    private volatile boolean changesEnded;
 
     public Watchers(Inbox inbox) {
         this.inbox = inbox;
@@ -24,14 +25,11 @@ public final class Watchers {
 
     /** Any thread may call it. */
     public Subscription watch(Executor executor, Watcher watcher, Supplier<View> latest) {
-        var courier = new ChangeCourier(executor, watcher, this::onClose);
-        boolean taken = inbox.post(() -> {
+        var courier = new ChangeCourier(executor, watcher, () -> changesEnded, this::onClose);
+        inbox.post(() -> {
             ofChanges.add(courier);
             courier.start(latest.get());
         });
-        if (!taken) {
-            courier.start(latest.get());
-        }
         return courier;
     }
 
@@ -47,6 +45,11 @@ public final class Watchers {
             courier.offer(ConnectionState.CLOSED);
         }
         return courier;
+    }
+
+    /** Lets no further call to a watcher of changes begin. Any thread may call it. */
+    public void endChanges() {
+        changesEnded = true;
     }
 
     public void onView(View view, Trail trail) {

@@ -3,7 +3,6 @@ package dev.hawser.testkit.guide;
 import dev.hawser.Hawser;
 import dev.hawser.SharedMap;
 import java.io.IOException;
-import java.util.concurrent.ForkJoinPool;
 
 public class Console {
     public static void main(String[] args) throws IOException {
@@ -11,7 +10,7 @@ public class Console {
             SharedMap<String, Container> yard = hawser.create("yard/A").map("slots", Container.class);
             SharedMap<String, Container> ship = hawser.create("berth/1").map("slots", Container.class);
 
-            hawser.watch(ForkJoinPool.commonPool(), (snapshot, changes) -> {
+            hawser.watch((snapshot, changes) -> {
                 System.out.println("yard " + yard.keys(snapshot) + ", ship " + ship.keys(snapshot));
             });
             System.in.read(); // Until Enter.

@@ -12,6 +12,14 @@ public interface Loop extends Executor {
     long nowMicros();
 
     /**
+     * Reads the wall clock, which goes on while the machine sleeps, but may be set back or forward at any time. It serves
+     * only to notice time that {@link #nowMicros} has missed. Any thread may call it.
+     */
+    default long wallMicros() {
+        return nowMicros();
+    }
+
+    /**
      * Runs the task after the current one, never within the call. Any thread may call it. Posting a flush this way is
      * how work is batched without a timer.
      */

@@ -11,6 +11,7 @@ public final class ManualLoop implements Loop {
             new PriorityQueue<>(Comparator.comparingLong(Task::atMicros).thenComparingLong(Task::number));
     private final RandomGenerator random = new SplittableRandom(7);
     private long nowMicros;
+    private long wallAheadMicros;
     private long lastNumber;
 
     private record Task(long atMicros, long number, Runnable body) {}
@@ -18,6 +19,11 @@ public final class ManualLoop implements Loop {
     @Override
     public long nowMicros() {
         return nowMicros;
+    }
+
+    @Override
+    public long wallMicros() {
+        return nowMicros + wallAheadMicros;
     }
 
     @Override
@@ -49,6 +55,11 @@ public final class ManualLoop implements Loop {
             task.body.run();
         }
         nowMicros = Math.max(end, nowMicros);
+    }
+
+    /** Moves only the wall clock, as when the machine sleeps or somebody sets its time. */
+    public void moveWallClockMillis(long millis) {
+        wallAheadMicros += Micros.ofMillis(millis);
     }
 
     /** Moves the clock without running anything, as when the process is stopped or a task is slow. */

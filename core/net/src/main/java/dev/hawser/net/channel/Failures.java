@@ -13,6 +13,12 @@ public final class Failures {
     /** How Netty's native transport words an error, as in "connect(..) failed with error(-111): Connection refused". */
     private static final Pattern SYSTEM_CALL = Pattern.compile("\\w+\\(\\.\\.\\) failed[^:]*: ([^:]+).*");
 
+    /**
+     * These words must not reach the message of an application's exception. Spring MVC takes any exception that has them
+     * for a web client that went away, and answers with an empty HTTP 200.
+     */
+    private static final Pattern DROPPED = Pattern.compile("connection reset|broken pipe", Pattern.CASE_INSENSITIVE);
+
     private Failures() {}
 
     public static String describe(Throwable failure) {
@@ -26,6 +32,9 @@ public final class Failures {
                 failure.getMessage(), failure.getClass().getSimpleName());
         if (failure instanceof UnknownHostException) {
             return "unknown host " + message;
+        }
+        if (DROPPED.matcher(message).find()) {
+            return "the other end dropped the connection";
         }
         Matcher systemCall = SYSTEM_CALL.matcher(message);
         if (systemCall.matches()) {
