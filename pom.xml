@@ -33,8 +33,10 @@
     <module>verify/torture</module>
     <module>verify/audit</module>
     <module>verify/bench</module>
+    <module>examples/demo</module>
     <module>verify/web</module>
     <module>cli</module>
+    <module>verify/tools</module>
   </modules>
 
   <properties>
@@ -42,6 +44,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Messages are records that carry bytes and are never compared; enums go on the wire by position. -->
     <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
+    <!-- The launcher asks for "dir", and runs what it finds there. -->
+    <distribution.format>tar.gz</distribution.format>
   </properties>
 
   <dependencyManagement>
@@ -123,8 +127,18 @@
       </dependency>
       <dependency>
         <groupId>dev.hawser</groupId>
+        <artifactId>hawser-demo</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
         <artifactId>hawser-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
       </dependency>
       <dependency>
         <groupId>io.netty</groupId>
@@ -198,6 +212,30 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
+          <configuration>
+            <formats>
+              <format>${distribution.format}</format>
+            </formats>
+            <appendAssemblyId>false</appendAssemblyId>
+            <attach>false</attach>
+            <tarLongFileMode>posix</tarLongFileMode>
+          </configuration>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>single</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

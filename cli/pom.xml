@@ -11,31 +11,10 @@
   <artifactId>hawser-cli</artifactId>
   <description>The hawser command</description>
 
-  <properties>
-    <!-- The launcher asks for "dir", and runs what it finds there. -->
-    <distribution.format>tar.gz</distribution.format>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
       <artifactId>hawser-launch</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.hawser</groupId>
-      <artifactId>hawser-simulation</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.hawser</groupId>
-      <artifactId>hawser-torture</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.hawser</groupId>
-      <artifactId>hawser-audit</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.hawser</groupId>
-      <artifactId>hawser-bench</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -44,7 +23,6 @@
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -58,27 +36,12 @@
     <plugins>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
         <configuration>
           <descriptors>
             <descriptor>src/dist/assembly.xml</descriptor>
           </descriptors>
-          <formats>
-            <format>${distribution.format}</format>
-          </formats>
           <finalName>hawser-${project.version}</finalName>
-          <appendAssemblyId>false</appendAssemblyId>
-          <attach>false</attach>
-          <tarLongFileMode>posix</tarLongFileMode>
         </configuration>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

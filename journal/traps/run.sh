@@ -15,7 +15,7 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
 "$root/hawser" simulate --help >/dev/null # Builds, if need be.
-cp -r "$root"/cli/target/hawser-*/hawser-*/lib "$scratch/lib"
+cp -r "$root"/verify/tools/target/hawser-*/hawser-*/lib "$scratch/lib"
 (($#)) || set -- "$here"/*.patch
 
 plant() {
@@ -34,7 +34,7 @@ plant() {
 simulate() {
   local classes=$1
   shift
-  java -XX:+UseParallelGC -cp "$classes$scratch/lib/*" dev.hawser.cli.HawserCommand simulate "$@"
+  java -XX:+UseParallelGC -cp "$classes$scratch/lib/*" dev.hawser.tools.ToolsMain simulate "$@"
 }
 
 # Prints the first failure of a test, which runs with the trap in a scratch copy of the whole repository.

@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>hawser-bench</artifactId>
-  <description>The reference workloads and the demo</description>
+  <description>The reference workloads</description>
 
   <dependencies>
     <dependency>

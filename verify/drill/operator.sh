@@ -2,10 +2,10 @@
 
 memory=${DRILL_MEMORY:-1g}
 
-# The operator's own machine.
+# The operator's own machine. It has the archive of the tools, because the load comes from there too.
 prepare_desk() {
   mkdir desk
-  tar -xzf "$archive" -C desk --strip-components 1
+  tar -xzf "$tools" -C desk --strip-components 1
   PATH=$work/desk:$PATH
   hawser security init --folder security --hosts "$(echo port-{1..9} | tr ' ' ,)" >/dev/null
   cp security/authority.pem trusted.pem

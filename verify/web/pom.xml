@@ -26,7 +26,7 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-bench</artifactId>
+      <artifactId>hawser-demo</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

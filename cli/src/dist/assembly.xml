@@ -24,11 +24,6 @@
       <directory>src/dist/etc</directory>
       <outputDirectory>etc</outputDirectory>
     </fileSet>
-    <fileSet>
-      <!-- It is there once examples/console/build has run, as it does in the tests. -->
-      <directory>../examples/console/dist</directory>
-      <outputDirectory>console</outputDirectory>
-    </fileSet>
   </fileSets>
 
   <dependencySets>

@@ -1,6 +1,6 @@
 import type { Share } from '@hawser/client';
 
-// The same records as in the Java package dev.hawser.bench.demo.harbour, whose cranes and carriers share these objects.
+// The same records as in the Java package dev.hawser.demo.harbour, whose cranes and carriers share these objects.
 
 /** A container. It is stored under the slot that it stands in, and an empty slot has no object. */
 export interface Box {

@@ -1,9 +1,6 @@
 package dev.hawser.cli;
 
 import dev.hawser.HawserException;
-import dev.hawser.audit.AuditCommand;
-import dev.hawser.bench.BenchCommand;
-import dev.hawser.bench.demo.DemoCommand;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
@@ -21,8 +18,6 @@ import dev.hawser.cli.setup.ServerCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
-import dev.hawser.simulation.SimulateCommand;
-import dev.hawser.torture.TortureCommand;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -54,22 +49,25 @@ import picocli.CommandLine.ScopeType;
             GetCommand.class,
             WatchCommand.class,
             ResolveCommand.class,
-            BenchCommand.class,
-            DemoCommand.class,
-            SimulateCommand.class,
-            TortureCommand.class,
-            AuditCommand.class,
         })
 public final class HawserCommand {
     private HawserCommand() {}
 
     public static void main(String[] arguments) {
-        Logging.configure("warn");
-        System.exit(commandLine().execute(arguments));
+        runAndExit(arguments);
     }
 
-    static CommandLine commandLine() {
+    /** Runs the command line, with some subcommands beyond those of the server's distribution. */
+    public static void runAndExit(String[] arguments, Class<?>... moreSubcommands) {
+        Logging.configure("warn");
+        System.exit(commandLine(moreSubcommands).execute(arguments));
+    }
+
+    static CommandLine commandLine(Class<?>... moreSubcommands) {
         var root = new CommandLine(new HawserCommand());
+        for (Class<?> subcommand : moreSubcommands) {
+            root.addSubcommand(subcommand);
+        }
         // Set here, as the subcommands would inherit them from the annotation.
         root.getCommandSpec()
                 .usageMessage()

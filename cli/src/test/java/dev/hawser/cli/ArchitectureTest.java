@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Holds the layering, and the rule that lets the simulation run the code that ships. This module sees all others. */
+/** Holds the layering, and the rule that lets the simulation run the code that ships. This module sees all that ships. */
 class ArchitectureTest {
     private static final JavaClasses HAWSER = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -26,7 +26,6 @@ class ArchitectureTest {
 
     private static final String[] KERNEL = {"dev.hawser.kernel.."};
     private static final String[] NET = {"dev.hawser.net.."};
-    private static final String[] API = {"dev.hawser"};
     private static final String[] CLIENT = {"dev.hawser", "dev.hawser.client.."};
     private static final String[] REPLICATION = {"dev.hawser.replication.."};
     private static final String[] SERVER = {"dev.hawser.server.."};
@@ -60,16 +59,6 @@ class ArchitectureTest {
         layer(CLIENT, KERNEL, NET);
         layer(REPLICATION, KERNEL);
         layer(SERVER, KERNEL, NET, REPLICATION);
-    }
-
-    @Test
-    void theCheckerSharesNothingWithWhatItJudges() {
-        layer(new String[] {"dev.hawser.checker.."});
-    }
-
-    @Test
-    void benchmarksUseOnlyThePublicApi() {
-        layer(new String[] {"dev.hawser.bench.."}, API, new String[] {"dev.hawser.launch.."});
     }
 
     @Test

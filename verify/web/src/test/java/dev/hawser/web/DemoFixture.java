@@ -1,6 +1,6 @@
 package dev.hawser.web;
 
-import dev.hawser.bench.demo.DemoCommand;
+import dev.hawser.demo.DemoCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import picocli.CommandLine;

@@ -1,4 +1,4 @@
-package dev.hawser.bench.demo.harbour;
+package dev.hawser.demo.harbour;
 
 import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;

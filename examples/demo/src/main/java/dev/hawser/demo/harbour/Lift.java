@@ -1,4 +1,4 @@
-package dev.hawser.bench.demo.harbour;
+package dev.hawser.demo.harbour;
 
 /** A job on a crane's schedule, where its id is its container's number. */
 record Lift(String line, Direction direction) {

@@ -3,6 +3,6 @@
  * the planner console's files. {@code examples/console/src/port/model.ts} declares the same records.
  */
 @NullMarked
-package dev.hawser.bench.demo.harbour;
+package dev.hawser.demo.harbour;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,12 +1,12 @@
-package dev.hawser.bench.demo;
+package dev.hawser.demo;
 
-import dev.hawser.bench.demo.harbour.Harbour;
 import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.report.Report;
 import dev.hawser.bench.run.Part;
 import dev.hawser.bench.run.PartResult;
 import dev.hawser.bench.run.PartSettings;
+import dev.hawser.demo.harbour.Harbour;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.DurationConverter;
 import dev.hawser.launch.LocalCluster;

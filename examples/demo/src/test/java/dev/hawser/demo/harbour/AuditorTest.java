@@ -1,4 +1,4 @@
-package dev.hawser.bench.demo.harbour;
+package dev.hawser.demo.harbour;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

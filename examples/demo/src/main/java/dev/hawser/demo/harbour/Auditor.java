@@ -1,4 +1,4 @@
-package dev.hawser.bench.demo.harbour;
+package dev.hawser.demo.harbour;
 
 import dev.hawser.InDoubtException;
 import dev.hawser.Snapshot;

@@ -1,4 +1,4 @@
-package dev.hawser.bench.demo.harbour;
+package dev.hawser.demo.harbour;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;

@@ -1,4 +1,4 @@
-package dev.hawser.bench.demo;
+package dev.hawser.demo;
 
 import dev.hawser.bench.driver.Progress;
 import dev.hawser.bench.report.Report;
