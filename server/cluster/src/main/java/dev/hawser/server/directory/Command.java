@@ -170,6 +170,7 @@ public sealed interface Command extends Message {
             Directory directory = state.directory();
             var restoring = new Provenance(Phase.RESTORING, backup, time);
             Refusal.unless(time < MAX_TIME, "no backup has the time %d", time);
+            Refusal.unless(backup != 0, "no backup has the number 0");
             Refusal.unless(
                     directory.shares().count() == 0 || directory.provenance().equals(restoring),
                     "this cluster already has shares; make a new one with 'hawser init --for-restore'");

@@ -1,5 +1,7 @@
 package dev.hawser.server.directory.group;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
@@ -53,7 +55,15 @@ public final class DirectoryClient {
 
     /** Submits a command. After a failure as unavailable, it may or may not take effect. */
     public void submit(Command command, Answer<Directory> answer) {
-        int bytes = command.encode().length;
+        byte[] encoded = command.encode();
+        try {
+            // Commands carry what operators and processes have sent, and one that a replica cannot read would halt it.
+            Command.read(new ByteReader(encoded));
+        } catch (MalformedException malformed) {
+            answer.fail(new Problem(Problem.Code.INVALID, "the command is not valid: " + malformed.getMessage()));
+            return;
+        }
+        int bytes = encoded.length;
         if (pending.size() >= MAX_PENDING || pendingBytes + bytes > MAX_PENDING_BYTES) {
             answer.fail(OVERLOADED);
             return;

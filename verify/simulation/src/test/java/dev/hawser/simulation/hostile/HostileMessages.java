@@ -1,0 +1,297 @@
+package dev.hawser.simulation.hostile;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.simulation.world.Dice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Draws messages that decode, but that no working client would send: numbers at the ends of their ranges, ids that
+ * are used again, keys that trespass on lists and queues, and operators' commands with senseless arguments.
+ */
+final class HostileMessages {
+    private static final List<String> COMMANDS = List.of(
+            "status", "drain", "undrain", "remove", "grow", "force-rejoin", "begin-restore", "finish-restore", "%s");
+    private static final List<String> ARGUMENTS = List.of("server", "group", "groups", "backup", "time");
+    private static final List<String> ARGUMENT_VALUES = List.of(
+            "-1",
+            "0",
+            "1",
+            "2",
+            "4",
+            "257",
+            "32768",
+            "2147483647",
+            "-2147483648",
+            "1152921504606846975",
+            "9223372036854775807",
+            "-9223372036854775808",
+            "1e99",
+            "0.5",
+            "null",
+            "\"-1\"",
+            "\"%d\"",
+            "[]");
+    private static final List<String> ODD_JSON =
+            List.of("", "null", "[]", "7", "{", "{\"\\ud800\":", "[".repeat(4_000));
+    private static final List<String> ODD_TEXTS = List.of(
+            "",
+            " ",
+            "%s",
+            "\0",
+            "*",
+            "*restoring/x",
+            "\uDBFF\uDFFF",
+            "9".repeat(200),
+            "x".repeat(199) + "\uD83D\uDE00");
+    private static final List<Long> ODD_NUMBERS =
+            List.of(0L, 1L, -1L, 5L, -5L, 1L << 62, (1L << 62) + 1, (3L << 61), Long.MAX_VALUE, Long.MIN_VALUE);
+
+    private final Dice dice;
+    private final List<String> names;
+    private final List<TxId> usedIds = new ArrayList<>();
+
+    private List<Integer> shares = List.of(1);
+    private long view;
+    private long time;
+    private long birth;
+
+    /** All the sessions of one run draw from the same instance, so that their ids and keys clash. */
+    HostileMessages(Dice dice, List<String> names) {
+        this.dice = dice;
+        this.names = names;
+    }
+
+    void learnShares(List<Integer> opened) {
+        if (opened.size() == names.size()) {
+            shares = opened.stream().distinct().sorted().toList();
+        }
+    }
+
+    void learnView(long newView) {
+        view = newView;
+    }
+
+    void learnTime(long newTime) {
+        time = Math.max(time, newTime);
+    }
+
+    ToGateway hello() {
+        List<Integer> held = dice.chance(0.1) ? some(() -> rarely(dice.pick(shares), this::anyInt)) : List.of();
+        return new ToGateway.Hello(
+                ToGateway.VERSION,
+                rarely(0L, this::anyLong),
+                rarely("", this::text),
+                rarely(dice.chance(0.5) ? 0 : view, this::anyTime),
+                held,
+                dice.pick(List.of(ToGateway.Hello.Role.values())));
+    }
+
+    ToGateway openAll() {
+        return new ToGateway.Open(anyInt(), names, true);
+    }
+
+    ToGateway any() {
+        if (dice.chance(0.5)) {
+            return new ToGateway.Submit(attempt());
+        }
+        return switch (dice.between(0, 15)) {
+            case 0, 1, 2 -> askTurn();
+            case 3 -> new ToGateway.EndTurn(id());
+            case 4 -> new ToGateway.Resolve(anyInt(), id());
+            case 5 -> new ToGateway.Adopt(anyInt(), id(), anyLong() | 1);
+            case 6 -> new ToGateway.Have(rarely(view + dice.between(0, 50_000), this::anyTime));
+            case 7 -> new ToGateway.Close(rarely(anyInt(), () -> dice.pick(shares)));
+            case 8 -> openAll();
+            case 9 -> new ToGateway.Open(anyInt(), some(() -> dice.chance(0.5) ? text() : dice.pick(names)), flip());
+            case 10 -> new ToGateway.ListShares(anyInt(), text());
+            case 11 -> new ToGateway.Probe(anyTime());
+            case 12 ->
+                rarely(
+                        flip() ? new ToGateway.Renew(text()) : new ToGateway.Stay(),
+                        () -> flip() ? new ToGateway.Leave() : hello());
+            default -> command();
+        };
+    }
+
+    ToGateway command() {
+        var json = new StringJoiner(",", "{", "}");
+        for (String argument : ARGUMENTS) {
+            // One value that cannot be parsed spoils them all, so most are small numbers.
+            String value = dice.chance(0.15) ? dice.pick(ARGUMENT_VALUES) : String.valueOf(dice.between(-1, 4));
+            json.add("\"" + argument + "\":" + value);
+        }
+        return new ToGateway.Admin(anyInt(), dice.pick(COMMANDS), rarely(json.toString(), () -> dice.pick(ODD_JSON)));
+    }
+
+    private ToGateway askTurn() {
+        List<Claim> claims = some(() -> new Claim(dice.pick(shares), span(), dice.pick(List.of(Claim.Mode.values()))));
+        long leaseMicros = rarely((long) dice.between(0, 20_000), this::anyTime);
+        return new ToGateway.AskTurn(id(), anyInt(), anyTime(), leaseMicros, anyTime(), text(), claims);
+    }
+
+    private Attempt attempt() {
+        List<Part> parts = new ArrayList<>();
+        for (int share : dice.some(dice.between(1, 3), shares).stream().sorted().toList()) {
+            parts.add(new Part(
+                    share,
+                    dice.chance(0.2) ? some(this::span) : List.of(),
+                    dice.chance(0.15) ? some(this::guard) : List.of(),
+                    dice.chance(0.85) ? some(this::write) : List.of()));
+        }
+        int number = dice.chance(0.7) ? 1 : dice.oneOf(2, 1 << 30, (1 << 30) + 1, Integer.MAX_VALUE);
+        return new Attempt(id(), number, anyTime(), rarely(view, this::anyTime), rarely(view, this::anyTime), parts);
+    }
+
+    private TxId id() {
+        if (!usedIds.isEmpty() && dice.chance(0.3)) {
+            return usedIds.get(Math.max(0, usedIds.size() - dice.between(1, 16)));
+        }
+        birth = Math.max(birth + 1, time);
+        var id = new TxId(rarely(0, this::anyInt), rarely(7L, this::anyLong), rarely(birth, this::anyTime));
+        usedIds.add(id);
+        return id;
+    }
+
+    private Write write() {
+        return switch (dice.between(0, 9)) {
+            case 0, 1 -> new Change.Put(key(Key.MAX_BYTES + Effects.APPENDED_KEY_BYTES), object());
+            case 2 -> new Change.Delete(key(Key.MAX_DERIVED_BYTES));
+            case 3 -> new Change.Patch(key(Key.MAX_BYTES), patch());
+            case 4 -> new Change.Add(key(Key.MAX_BYTES), anyLong());
+            case 5 -> new Write.PatchIfPresent(key(Key.MAX_BYTES), patch());
+            case 6 -> new Write.Append(prefix(), object());
+            case 7, 8 ->
+                new Write.Place(
+                        prefix(), element(), dice.pick(List.of(Write.Where.values())), element(), dice.chance(0.3));
+            default -> new Write.Unplace(prefix(), element());
+        };
+    }
+
+    private Guard guard() {
+        Key key = key(Key.MAX_DERIVED_BYTES);
+        return switch (dice.between(0, 2)) {
+            case 0 -> new Guard.Presence(key, flip());
+            case 1 -> new Guard.Matches(key, patch());
+            default -> new Guard.Between(key, flip() ? Long.MIN_VALUE : anyLong(), flip() ? Long.MAX_VALUE : anyLong());
+        };
+    }
+
+    private Span span() {
+        Key one = rarely(key(Key.MAX_DERIVED_BYTES), () -> Key.RESERVED);
+        Key other = dice.chance(0.1) ? padded(Key.RESERVED, Key.MAX_DERIVED_BYTES) : key(Key.MAX_DERIVED_BYTES);
+        if (flip()) {
+            return one;
+        }
+        return one.compareTo(other) < 0 ? new KeyRange(one, other) : KeyRange.ALL;
+    }
+
+    /** Many of these lie where a list or a queue keeps its own. */
+    private Key key(int longest) {
+        return switch (dice.between(0, 7)) {
+            case 0 -> prefix();
+            case 1 -> prefix().plus(new byte[] {'e'}).plus(element().bytes());
+            case 2 -> Key.of("Lp").plusLong(anyLong());
+            case 3 -> prefix().plus(new byte[] {'p'}).plus(element().bytes());
+            case 4 -> padded(element().plus(new byte[1]), longest);
+            case 5 -> prefix().plusLong(view + dice.between(0, 100_000));
+            default -> Key.of("k" + dice.between(0, 20));
+        };
+    }
+
+    private Key prefix() {
+        return flip()
+                ? Key.of("L")
+                : dice.pick(List.of(
+                        Key.EMPTY,
+                        Key.of("Le"),
+                        Key.of("Lp"),
+                        Key.wrap(new byte[] {(byte) 0xFE, -1}),
+                        padded(Key.of("M"), Key.MAX_BYTES - Long.BYTES)));
+    }
+
+    private Key element() {
+        return dice.chance(0.1) ? Key.EMPTY : Key.of(String.valueOf(dice.between(0, 20)));
+    }
+
+    private static Key padded(Key start, int length) {
+        byte[] bytes = Arrays.copyOf(start.bytes(), length);
+        Arrays.fill(bytes, start.length(), length, (byte) 0xFF);
+        return Key.wrap(bytes);
+    }
+
+    private byte[] patch() {
+        return dice.chance(0.2) ? Fields.of(fieldName(), new byte[0]) : object();
+    }
+
+    private byte[] object() {
+        if (dice.chance(0.001)) {
+            return Fields.of(fieldName(), new byte[Fields.MAX_OBJECT_BYTES - 20]);
+        }
+        return switch (dice.between(0, 3)) {
+            case 0 -> Fields.NONE;
+            case 1 -> Counter.holding(anyLong());
+            default -> Fields.of(fieldName(), new byte[dice.oneOf(1, 2, 8, 9, Key.MAX_BYTES + 1, Key.MAX_BYTES + 2)]);
+        };
+    }
+
+    /** These are the names to which the kernel gives a meaning. */
+    private String fieldName() {
+        return dice.pick(List.of("", "#", "e", "doubt", "committed"));
+    }
+
+    private String text() {
+        return dice.pick(ODD_TEXTS);
+    }
+
+    private long anyTime() {
+        return dice.pick(List.of(
+                0L,
+                1L,
+                view,
+                time + 20_000,
+                time + Micros.ofSeconds(59),
+                time + Micros.ofSeconds(1_000),
+                Long.MAX_VALUE - 1,
+                Long.MAX_VALUE));
+    }
+
+    private long anyLong() {
+        return dice.pick(ODD_NUMBERS);
+    }
+
+    private int anyInt() {
+        return dice.oneOf(0, 1, 2, 100_001, Integer.MAX_VALUE);
+    }
+
+    private boolean flip() {
+        return dice.chance(0.5);
+    }
+
+    /** What is drawn rarely mostly ends the session, or is turned down before it reaches a store. */
+    private <T> T rarely(T usual, Supplier<T> unusual) {
+        return dice.chance(0.02) ? unusual.get() : usual;
+    }
+
+    private <T> List<T> some(Supplier<T> draw) {
+        return Stream.generate(draw).limit(dice.between(1, rarely(3, () -> 90))).toList();
+    }
+}
