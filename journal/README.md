@@ -61,3 +61,4 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [audit](audit.md) | How can the promises be checked without knowing the implementation? |
 | [cut-off-gateways](cut-off-gateways.md) | How does a gateway tell a lost group from being cut off itself? |
 | [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |
+| [forged-records](forged-records.md) | How is the log kept from taking stored bytes for its own records, and a group from going on after it has lost some? |

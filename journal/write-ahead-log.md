@@ -12,8 +12,8 @@ A commit costs one fsync on a majority, so the log sets the floor of our latency
 | Growing file | 376 µs | 637 µs |
 | File filled with zeros before | 186 µs | 460 µs |
 
-So segments are prepared in the background. Filling each with zeros would write every byte twice, so old segments are reused, and a flush's checksum covers
-its segment's number and offset to keep old flushes from coming back. With no spare ready, as after a start, the log grows a file rather than wait.
+So segments are prepared in the background. Filling each with zeros would write every byte twice, so old segments are reused, and [stamps](forged-records.md)
+keep their old bytes from coming back. With no spare ready, as after a start, the log grows a file rather than wait.
 
 The zeros are written 64 KB at a time. Larger writes made every later fsync 65 µs slower ([lone-commit](lone-commit.md#the-page-cache)).
 

@@ -133,9 +133,9 @@ class FormatsTest {
     }
 
     private static byte[] flush() throws ReflectiveOperationException {
-        Method header = Class.forName("dev.hawser.replication.wal.Flush")
-                .getDeclaredMethod("withHeader", Slice.class, long.class, long.class, long.class);
-        header.setAccessible(true);
-        return ((ByteBuffer) header.invoke(null, Slice.of(new byte[64]), 1, 2, 3)).array();
+        Method layOut = Class.forName("dev.hawser.replication.wal.Flush")
+                .getDeclaredMethod("layOut", Slice.class, long.class, long.class, byte[].class);
+        layOut.setAccessible(true);
+        return ((ByteBuffer) layOut.invoke(null, Slice.of(new byte[200]), 1, 2, new byte[256])).array();
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param voters the committed voters
  * @param learners the members that do not vote yet
  * @param waitingFor while rejoining, the servers that it has yet to hear from
+ * @param incomplete whether it has dropped damaged data that may have been confirmed, and has not fetched it again yet
  */
 public record ReplicaStatus(
         Role role,
@@ -19,7 +20,8 @@ public record ReplicaStatus(
         long committedIndex,
         List<Integer> voters,
         List<Integer> learners,
-        List<Integer> waitingFor) {
+        List<Integer> waitingFor,
+        boolean incomplete) {
 
     /** What a replica may do. */
     public enum Role {

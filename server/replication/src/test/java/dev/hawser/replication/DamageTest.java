@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,130 @@ class DamageTest {
         cluster.awaitCaughtUp(3);
 
         assertThat(node.disk().namesLike(SET_ASIDE)).isNotEmpty();
+    }
+
+    @Test
+    void aGroupWhoseReplicasHaveAllDroppedLogStaysStopped() {
+        var cluster = Cluster.of(3);
+        cluster.commit(10);
+        cluster.nodes().forEach(DamageTest::damageLogHalfway);
+
+        // Setting the damage aside must not make the next start forget it.
+        for (int start = 0; start < 2; start++) {
+            cluster.nodes().forEach(Node::restart);
+            cluster.runMillis(20_000);
+            assertThat(cluster.leader(0)).isEmpty();
+        }
+
+        assertThat(cluster.nodes()).allMatch(node -> node.status().incomplete());
+    }
+
+    @Test
+    void aGroupWhoseCheckpointsAreAllDamagedStaysStopped() {
+        var cluster = Cluster.of(3);
+        cluster.commit(300);
+        cluster.runMillis(100);
+        for (Node node : cluster.nodes()) {
+            node.disk().flipBit(node.disk().namesLike(".*\\.checkpoint").get(0), 1_000);
+        }
+
+        cluster.nodes().forEach(Node::restart);
+        cluster.runMillis(20_000);
+
+        assertThat(cluster.leader(0)).isEmpty();
+        assertThat(cluster.nodes()).allMatch(node -> node.status().incomplete());
+    }
+
+    @Test
+    void aMajorityThatDroppedLogStopsTheGroupAndForcingItKeepsTheBestLog() {
+        var cluster = Cluster.of(3);
+        cluster.commit(10);
+        cluster.runMillis(100);
+        damageLogHalfway(cluster.node(1));
+        damageLogHalfway(cluster.node(2));
+        cluster.nodes().forEach(Node::restart);
+        cluster.runMillis(20_000);
+        assertThat(cluster.leader(0)).isEmpty();
+
+        // The damaged replicas could outvote the sound one, if they did not wait for it.
+        cluster.node(3).loop().pauseFor(2_000_000);
+        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+
+        cluster.commit(1);
+        cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
+    }
+
+    @Test
+    void aForcedGroupGoesOnWithoutAMissingReplicaThoughTheOthersDroppedLog() {
+        var cluster = Cluster.of(3);
+        cluster.commit(10);
+        cluster.runMillis(100);
+        cluster.node(3).crash();
+        damageLogHalfway(cluster.node(1));
+        List<Node> left = List.of(cluster.node(1), cluster.node(2));
+        left.forEach(Node::restart);
+        cluster.runMillis(1_000);
+
+        left.forEach(node -> node.replica().forceRejoin());
+
+        cluster.commit(1);
+    }
+
+    @Test
+    void oneDamagedReplicaAtATimeNeverStopsAColdStart() {
+        var cluster = Cluster.of(3);
+        for (Node damaged : cluster.nodes()) {
+            cluster.commit(10);
+            damageLogHalfway(damaged);
+
+            cluster.nodes().forEach(Node::restart);
+
+            cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
+            assertThat(damaged.disk().namesLike(SET_ASIDE)).isNotEmpty();
+            assertThat(damaged.status().incomplete()).isFalse();
+        }
+    }
+
+    @Test
+    void aPowerCutDuringRecoveryDoesNotHideTheDamage() {
+        for (int steps = 0; steps < 15; steps++) {
+            var cluster = Cluster.of(3);
+            cluster.commit(10);
+            Node node = cluster.node(3);
+            damageLogHalfway(node);
+            node.crash();
+            cluster.network().isolate(3);
+            node.disk().cutPowerAfter(steps, () -> {});
+            try {
+                node.start();
+            } catch (MemoryDisk.Abandoned expected) {
+                // The power went before recovery had finished.
+            }
+
+            node.restart();
+
+            assertThat(node.status().incomplete())
+                    .as("cut after %d steps", steps)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void tornTailsOnAllReplicasRecoverUnattended() {
+        var cluster = Cluster.of(3);
+        for (int round = 0; round < 30; round++) {
+            cluster.commit(3);
+            cluster.runMillis(10);
+            cluster.nodes().forEach(node -> node.disk().cutPowerAfter(1, node::crash));
+            cluster.awaitLeader().propose(0, 500);
+            cluster.runMillis(10);
+
+            cluster.nodes().forEach(Node::restart);
+
+            cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
+        }
+        assertThat(cluster.nodes())
+                .allMatch(node -> node.disk().namesLike(SET_ASIDE).isEmpty());
     }
 
     @Test
@@ -164,6 +290,13 @@ class DamageTest {
         node.disk().flipBit(node.disk().namesLike(".*\\.checkpoint").get(0), 1_000);
         node.restart();
         return node;
+    }
+
+    private static void damageLogHalfway(Node node) {
+        String segment = node.disk().namesLike(SEGMENTS).stream()
+                .max(Comparator.comparingInt(name -> endOfFlushes(node.disk().get(name))))
+                .orElseThrow();
+        node.disk().flipBit(segment, endOfFlushes(node.disk().get(segment)) / 2);
     }
 
     private static String newestSegment(Node node) {

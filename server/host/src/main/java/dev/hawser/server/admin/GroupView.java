@@ -105,6 +105,16 @@ final class GroupView {
         if (leader != 0) {
             return Optional.empty();
         }
+        List<Integer> incomplete = entry.holders().stream()
+                .filter(server -> byServer.containsKey(server)
+                        && byServer.get(server).status().incomplete())
+                .toList();
+        if (incomplete.size() > entry.wanted().size() / 2) {
+            return Optional.of(("group %d stays stopped, because servers %s have dropped damaged data, and so confirmed"
+                            + " commits may be lost. Restore a backup, or go on from the most complete log with 'hawser"
+                            + " force-rejoin --group %d'. See 'When most replicas are damaged' in docs/operations.md")
+                    .formatted(entry.number(), incomplete, entry.number()));
+        }
         if (!entry.led()) {
             return Optional.of("group %d has not started yet. Its first start needs all of servers %s"
                     .formatted(entry.number(), entry.wanted()));

@@ -27,6 +27,6 @@ class LatenessTest {
 
     private boolean look(long committed, long applied) {
         return lateness.look(new ReplicaStatus(
-                ReplicaStatus.Role.FOLLOWER, 1, 2, applied, committed, List.of(1, 2, 3), List.of(), List.of()));
+                ReplicaStatus.Role.FOLLOWER, 1, 2, applied, committed, List.of(1, 2, 3), List.of(), List.of(), false));
     }
 }

@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param incarnation a random number that the replica drew when it started
  * @param rejoining whether the replica may have forgotten what it promised before it started
+ * @param incomplete whether it knows that it has, because it dropped damaged data
  */
-public record Envelope(int term, long incarnation, boolean rejoining, Message message) {
+public record Envelope(int term, long incarnation, boolean rejoining, boolean incomplete, Message message) {
     private static final int MAX_TERM = 1 << 30;
 
     private enum Kind {
@@ -33,7 +34,7 @@ public record Envelope(int term, long incarnation, boolean rejoining, Message me
 
     public byte[] encode() {
         var out = new ByteWriter(64 + bulkBytes());
-        out.writeVarint(term).writeLong(incarnation).writeBoolean(rejoining);
+        out.writeVarint(term).writeLong(incarnation).writeBoolean(rejoining).writeBoolean(incomplete);
         if (message instanceof Message.Append append) {
             append.previous().write(out.writeEnum(Kind.APPEND).writeVarint(append.sequence()));
             Entry.writeAll(append.entries(), out.writeVarint(append.commitIndex()));
@@ -87,7 +88,7 @@ public record Envelope(int term, long incarnation, boolean rejoining, Message me
         var in = new ByteReader(bytes);
         int term = in.readInt();
         ByteReader.require(term <= MAX_TERM, "a term is out of range");
-        var envelope = new Envelope(term, in.readLong(), in.readBoolean(), readMessage(in, term));
+        var envelope = new Envelope(term, in.readLong(), in.readBoolean(), in.readBoolean(), readMessage(in, term));
         in.expectEnd();
         return envelope;
     }

@@ -24,6 +24,7 @@ final class Context {
 
     private boolean mayBeNew;
     private boolean rejoining = true;
+    private boolean completing;
     private long listenedMicros;
     private long lastTickMicros;
     private Runnable settle = () -> {};
@@ -54,12 +55,25 @@ final class Context {
         return rejoining;
     }
 
+    /** Lets the replica vote, now that it holds all that it may have lost. */
     void readmit() {
-        rejoining = false;
+        if (!log.isIncomplete()) {
+            rejoining = false;
+        } else if (!completing) {
+            // A replica that is seen to have recovered must not be incomplete again after a crash.
+            completing = true;
+            log.markComplete(() -> post(() -> rejoining = false));
+        }
     }
 
     boolean mayBeNew() {
         return mayBeNew;
+    }
+
+    /** Stops holding the data that was dropped against this replica. It still waits for all the other voters. */
+    void acceptLoss() {
+        mayBeNew = true;
+        log.markComplete(() -> {});
     }
 
     void force() {
@@ -128,7 +142,9 @@ final class Context {
     Consumer<Message> sender(int to) {
         int term = log.state().term();
         boolean wasRejoining = rejoining;
+        boolean incomplete = log.isIncomplete();
         var mailbox = new Mailbox(to, Mailbox.Kind.RAFT, group);
-        return message -> mesh.send(mailbox, new Envelope(term, incarnation, wasRejoining, message).encode());
+        return message ->
+                mesh.send(mailbox, new Envelope(term, incarnation, wasRejoining, incomplete, message).encode());
     }
 }

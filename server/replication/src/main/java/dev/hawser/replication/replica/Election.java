@@ -10,12 +10,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a replica stands for election, and whom it backs. A candidate first polls the voters, and begins a term
  * only if it would win, so a replica that was cut off or has just started disturbs nobody.
  */
 final class Election {
+    private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final int MAX_DOUBLINGS = 3;
 
     private final Context context;
@@ -27,6 +30,7 @@ final class Election {
     private long askedAtMicros;
     private int lostInARow;
     private int votesBeingSynced;
+    private boolean hasReportedLoss;
     private boolean retired;
 
     Election(Context context, Raft raft, Consumer<Map<Integer, Long>> onWon) {
@@ -127,7 +131,7 @@ final class Election {
             }
             tally = null;
         } else if (vote.granted()) {
-            tally.grant(voter, envelope.incarnation(), envelope.rejoining());
+            tally.grant(voter, envelope.incarnation(), envelope.rejoining(), envelope.incomplete());
             count(tally);
         }
     }
@@ -199,7 +203,7 @@ final class Election {
 
     private void canvass(Tally round) {
         askedAtMicros = context.listenedMicros();
-        round.grant(context.self, context.incarnation, context.isRejoining());
+        round.grant(context.self, context.incarnation, context.isRejoining(), context.log.isIncomplete());
         var request = new Message.VoteRequest(
                 round.round(), round.ballot(), raft.log().last());
         if (isCurrent(round)) {
@@ -226,6 +230,13 @@ final class Election {
             lostInARow = 0;
             raft.win(round.granted());
             onWon.accept(round.unanimousIncarnations());
+        } else if (!round.incompleteMajority().isEmpty() && !hasReportedLoss) {
+            hasReportedLoss = true;
+            LOG.error(
+                    "Group {} stays stopped, because servers {} have dropped damaged data, and so confirmed commits may"
+                            + " be lost. See 'When most replicas are damaged' in docs/operations.md.",
+                    context.group,
+                    round.incompleteMajority());
         }
     }
 

@@ -150,7 +150,7 @@ final class Participant {
         applier.applySome();
         if (context.isRejoining() && applier.index() >= readmitIndex) {
             context.readmit();
-            if (leadership == null && raft.leader() != 0) {
+            if (!context.isRejoining() && leadership == null && raft.leader() != 0) {
                 context.send(raft.leader(), new Message.Alive());
             }
         }
@@ -193,6 +193,7 @@ final class Participant {
                 Math.max(raft.commitIndex(), following.leadersCommitIndex()),
                 members.voters(),
                 members.learners(),
-                waitingFor);
+                waitingFor,
+                context.log.isIncomplete());
     }
 }

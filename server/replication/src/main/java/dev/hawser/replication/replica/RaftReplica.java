@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class RaftReplica implements Replica {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
 
+    /** How many election timeouts a forced replica that has dropped data waits for all the other voters. */
+    private static final int UNANIMOUS_ELECTION_TIMEOUTS = 10;
+
     private final Context context;
     private final StateMachine machine;
     private final CheckpointFiles files;
@@ -81,12 +84,10 @@ final class RaftReplica implements Replica {
                     restore.install(index);
                     resume(checkpoint, entries);
                 }),
-                damage -> context.step(() -> {
-                    if (mayRebuild(damage)) {
-                        files.setAside();
-                        resume(founding(), entries);
-                    }
-                }));
+                damage -> context.step(() -> rebuild(damage, () -> {
+                    files.setAside();
+                    resume(founding(), List.of());
+                })));
     }
 
     /** Goes on from a restored checkpoint, with those recovered entries that continue it. */
@@ -98,26 +99,28 @@ final class RaftReplica implements Replica {
                 entries = recovered.subList(1, recovered.size());
             } else if (first.index() == checkpoint.index() + 1) {
                 entries = recovered;
-            } else if (first.index() > checkpoint.index()
-                    && !mayRebuild("the entries before " + first.index() + " are missing")) {
+            } else if (first.index() > checkpoint.index()) {
+                rebuild("the entries before " + first.index() + " are missing", () -> resume(checkpoint, List.of()));
                 return;
             }
         }
         participate(checkpoint, entries).tick();
     }
 
-    private boolean mayRebuild(String damage) {
+    /** Drops damaged data, once it has been noted durably that this replica lacks it. */
+    private void rebuild(String damage, Runnable drop) {
         if (context.log.state().soleVoter()) {
             context.disk.fail(new IOException("The data of group " + context.group + " is damaged (" + damage
                     + "), and it has no other replica. Restore the data folder from a backup."));
             stop();
-            return false;
+            return;
         }
         LOG.error(
-                "The data of group {} is damaged ({}). It will be fetched from the other replicas.",
+                "The data of group {} is damaged ({}). It will be fetched from the other replicas. If most of them"
+                        + " are damaged too, the group stays stopped: see 'hawser status'.",
                 context.group,
                 damage);
-        return true;
+        context.log.markIncomplete(() -> context.post(drop));
     }
 
     private Participant participate(StoredCheckpoint checkpoint, List<Entry> entries) {
@@ -216,7 +219,20 @@ final class RaftReplica implements Replica {
     @Override
     public void forceRejoin() {
         LOG.warn("Group {} votes again on an operator's order, without proof that it lost nothing.", context.group);
-        context.force();
+        if (!context.log.isIncomplete()) {
+            context.force();
+            return;
+        }
+        // If damaged replicas voted at once, they could outvote one that has lost nothing. So the election in which
+        // all take part, and the most complete log wins, gets its chance first.
+        context.acceptLoss();
+        context.loop.schedule(
+                UNANIMOUS_ELECTION_TIMEOUTS * context.settings.electionTimeoutMicros(),
+                () -> context.step(() -> {
+                    if (status().leader() == 0) {
+                        context.force();
+                    }
+                }));
     }
 
     @Override
@@ -225,7 +241,16 @@ final class RaftReplica implements Replica {
             return participant.status();
         }
         Role role = context.isStopped() ? Role.STOPPED : Role.REJOINING;
-        return new ReplicaStatus(role, context.log.state().term(), 0, 0, 0, founders.voters(), List.of(), List.of());
+        return new ReplicaStatus(
+                role,
+                context.log.state().term(),
+                0,
+                0,
+                0,
+                founders.voters(),
+                List.of(),
+                List.of(),
+                context.log.isIncomplete());
     }
 
     @Override

@@ -10,6 +10,9 @@ import java.util.TreeSet;
 /**
  * The votes of one round. A rejoining replica may have lost entries and earlier votes, so its word counts only when
  * every voter agrees: then the candidate's log is the most complete of all, and nobody is left in an older term.
+ *
+ * <p>Even the most complete log may lack a confirmed entry if a majority of the voters has dropped damaged data, as they
+ * may be the very ones that held it. Then nobody wins until an operator accepts the loss.
  */
 final class Tally {
     private final long round;
@@ -19,6 +22,7 @@ final class Tally {
     private final boolean candidateIsRejoining;
     private final Map<Integer, Long> incarnations = new TreeMap<>();
     private final Set<Integer> trusted = new TreeSet<>();
+    private final Set<Integer> incomplete = new TreeSet<>();
 
     Tally(long round, Message.Ballot ballot, int term, Members members, boolean candidateIsRejoining) {
         this.round = round;
@@ -41,11 +45,14 @@ final class Tally {
         return term;
     }
 
-    void grant(int voter, long incarnation, boolean rejoining) {
+    void grant(int voter, long incarnation, boolean rejoining, boolean isIncomplete) {
         if (members.voters().contains(voter)) {
             incarnations.put(voter, incarnation);
             if (!rejoining) {
                 trusted.add(voter);
+            }
+            if (isIncomplete) {
+                incomplete.add(voter);
             }
         }
     }
@@ -54,8 +61,14 @@ final class Tally {
         return incarnations.keySet();
     }
 
+    /** Returns the voters that have dropped data, if they are enough to have lost a commit, and otherwise nobody. */
+    Set<Integer> incompleteMajority() {
+        return incomplete.size() >= members.majority() ? incomplete : Set.of();
+    }
+
     boolean isWon() {
-        return isUnanimous() || (!candidateIsRejoining && trusted.size() >= members.majority());
+        return (isUnanimous() && incompleteMajority().isEmpty())
+                || (!candidateIsRejoining && trusted.size() >= members.majority());
     }
 
     /** Returns each voter's incarnation if all of them voted, and otherwise nothing. */

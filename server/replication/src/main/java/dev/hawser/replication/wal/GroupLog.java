@@ -75,6 +75,26 @@ public final class GroupLog {
         state = new HardState(state.term(), state.votedFor(), false, true, state.floor());
         truncateFrom(1);
         release(0, 0);
+        markComplete(() -> {});
+    }
+
+    /**
+     * Tells whether this replica has dropped damaged data that it may have acknowledged, in this run or an earlier one,
+     * and has not fetched it again.
+     */
+    public boolean isIncomplete() {
+        return wal.isIncomplete(group);
+    }
+
+    /** Notes that data is about to be dropped. The task runs on the log's loop once the note is durable. */
+    public void markIncomplete(Runnable whenSynced) {
+        wal.setIncomplete(group, true, whenSynced);
+    }
+
+    /** Removes that note once the changes so far are durable, and then runs the task on the log's loop. */
+    public void markComplete(Runnable whenSynced) {
+        flush();
+        wal.setIncomplete(group, false, whenSynced);
     }
 
     /** Says that a durable checkpoint covers the entries up to the index, and how much log is normal for this group. */

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,13 +20,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A flush is written only after the one before it was synced. So a bad flush with no intact one after it is a torn
  * tail, which was never acknowledged, and one with an intact flush after it is damage. The flushes before damage are the
- * log as it once was, and replicas recover from that as from any old disk.
+ * log as it once was, and replicas recover from that as from any old disk. But it is known to be old, so every group is
+ * marked as incomplete: nobody can tell whose entries the unreadable flush held.
  */
 public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private final Disk disk;
     private final Map<Integer, Long> checkpointIndexes;
+    private final IncompleteGroups incomplete;
     private final Segments segments = new Segments();
     private final Map<Integer, List<Entry>> entries = new TreeMap<>();
 
@@ -35,8 +39,9 @@ public final class Recovery {
     private int intactEnd;
     private boolean damaged;
 
-    private Recovery(Disk disk, Map<Integer, Long> checkpointIndexes) {
+    private Recovery(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
         this.disk = disk;
+        this.incomplete = new IncompleteGroups(disk);
         this.checkpointIndexes = checkpointIndexes;
     }
 
@@ -65,6 +70,10 @@ public final class Recovery {
 
     Segments segments() {
         return segments;
+    }
+
+    IncompleteGroups incomplete() {
+        return incomplete;
     }
 
     long lastSequence() {
@@ -142,9 +151,13 @@ public final class Recovery {
         long lastIntact = segments.newestNumber();
         if (damaged) {
             refuseIfIrreplaceable();
+            Set<Integer> groups = new TreeSet<>(lastStates.keySet());
+            groups.addAll(checkpointIndexes.keySet());
+            incomplete.addAll(disk, groups);
             LOG.error(
                     "The write-ahead log is damaged after byte {} of {}. The rest is set aside in *{} files, and"
-                            + " will be fetched from the other replicas.",
+                            + " will be fetched from the other replicas. A group in which most replicas are damaged stays"
+                            + " stopped: see 'hawser status'.",
                     intactEnd,
                     Segments.name(lastIntact),
                     GuardedDisk.DAMAGED_SUFFIX);

@@ -35,7 +35,9 @@ public final class WriteAheadLog {
     private final IntConsumer onPinning;
     private final Segments segments;
     private final SpareFiles spares;
+    private final IncompleteGroups incomplete;
     private final ByteWriter out = new ByteWriter();
+    private final ByteWriter laidOut = new ByteWriter();
 
     // Shared with the replicas' loops, under this object's lock.
     private final ArrayDeque<Write> waiting = new ArrayDeque<>();
@@ -64,6 +66,7 @@ public final class WriteAheadLog {
         this.settings = settings;
         this.onPinning = onPinning;
         this.segments = recovered.segments();
+        this.incomplete = recovered.incomplete();
         this.sequence = recovered.lastSequence();
         this.spares = new SpareFiles(guarded, background, settings.segmentBytes());
     }
@@ -80,6 +83,24 @@ public final class WriteAheadLog {
             segments.release(group, index, allowanceBytes);
             segments.takeUnneeded().forEach(spares::retire);
         });
+    }
+
+    boolean isIncomplete(int group) {
+        return incomplete.contains(group);
+    }
+
+    /** Changes a group's note after the records that were submitted before, and runs the task once that is durable. */
+    void setIncomplete(int group, boolean isIncomplete, Runnable whenSynced) {
+        submit(
+                null,
+                () -> guarded.attempt(disk -> {
+                    if (isIncomplete) {
+                        incomplete.addAll(disk, List.of(group));
+                    } else {
+                        incomplete.remove(disk, group);
+                    }
+                    whenSynced.run();
+                }));
     }
 
     /** Writes what is waiting, and closes the file. Any thread may call it. */
@@ -173,12 +194,12 @@ public final class WriteAheadLog {
     }
 
     private void writeFlush(Disk disk, List<LogRecord> records) throws IOException {
-        Slice bytes = encode(records);
+        Slice payload = encode(records);
         Disk.File current = file;
         if (current != null
-                && offset + bytes.length() <= settings.segmentBytes()
+                && offset + Flush.sizeBytes(payload.length()) <= settings.segmentBytes()
                 && (preallocated || !spares.hasOne())) {
-            append(current, bytes, records);
+            append(current, payload, records);
             return;
         }
         // A segment opens with every group's state, so that no older one is needed for a term or a vote.
@@ -193,22 +214,24 @@ public final class WriteAheadLog {
 
     /** Returns bytes that are good until the next call. */
     private Slice encode(List<LogRecord> records) {
-        long estimate = Flush.HEADER_BYTES;
+        long estimate = 0;
         for (LogRecord record : records) {
             estimate += 32 + Entry.sizeBytes(record.entries());
         }
         out.clear().reserve(Math.toIntExact(estimate));
-        out.writeRaw(new byte[Flush.HEADER_BYTES]);
         records.forEach(record -> record.write(out));
         return out.toSlice();
     }
 
-    private void append(Disk.File to, Slice bytes, List<LogRecord> records) throws IOException {
-        to.write(offset, Flush.withHeader(bytes, segments.newestNumber(), offset, ++sequence));
+    private void append(Disk.File to, Slice payload, List<LogRecord> records) throws IOException {
+        int size = Flush.sizeBytes(payload.length());
+        laidOut.reserve(size);
+        to.write(offset, Flush.layOut(payload, segments.newestNumber(), ++sequence, laidOut.array()));
         to.sync();
-        offset += bytes.length();
-        segments.add(records, bytes.length());
+        offset += size;
+        segments.add(records, size);
         out.clear();
+        laidOut.clear();
     }
 
     private Disk.File beginSegment(Disk disk) throws IOException {

@@ -51,17 +51,15 @@ public final class DecoderFuzzer {
 
     /** Lays out the first flush of segment 1, as docs/disk-format.md says. */
     static byte[] flush(byte[] payload) {
-        ByteBuffer flush = ByteBuffer.allocate(24 + payload.length);
-        flush.put(new byte[] {'H', 'W', 'L', 1})
-                .putInt(payload.length)
-                .putLong(1)
-                .putInt(checksum(payload));
-        byte[] checked = ByteBuffer.allocate(36)
-                .put(flush.array(), 0, 20)
-                .putLong(1)
-                .putLong(0)
+        int cells = (20 + payload.length + 123) / 124;
+        ByteBuffer content = ByteBuffer.allocate(124 * cells);
+        content.putInt(0).putInt(2).putInt(payload.length).putLong(1).put(payload);
+        ByteBuffer flush = ByteBuffer.allocate(128 * cells);
+        for (int cell = 0; cell < cells; cell++) {
+            flush.putInt(cell == 0 ? ~1 : 1).put(content.array(), 124 * cell, 124);
+        }
+        return flush.putInt(4, checksum(Arrays.copyOfRange(flush.array(), 8, flush.capacity())))
                 .array();
-        return flush.putInt(checksum(checked)).put(payload).array();
     }
 
     /** Lays out a checkpoint without chunks, as docs/disk-format.md says. */

@@ -42,7 +42,7 @@ class DecoderFuzzerTest {
                 new Message.Fetch(9, 50, 10),
                 new Message.Piece(9, 50, new byte[10]),
                 new Message.Spoiled(9))) {
-            var envelope = new Envelope(3, -7, true, message);
+            var envelope = new Envelope(3, -7, true, false, message);
             assertThat(Envelope.decode(envelope.encode()))
                     .usingRecursiveComparison()
                     .isEqualTo(envelope);

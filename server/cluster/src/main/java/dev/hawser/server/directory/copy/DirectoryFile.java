@@ -13,8 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A copy of the directory on a disk. It is written twice, one file after the other, so that neither a crash in the
- * middle nor one damaged file loses it.
+ * A copy of the directory on a disk. It is written twice, one file after the other, so that one damaged file does
+ * not lose it. A file is replaced and never overwritten: clients choose the names in it, and so could give a mixture of
+ * old and new bytes a checksum that matches.
  *
  * <pre>
  * "HWDR" | format (4 bytes) | CRC-32C of the rest (4) | the directory
@@ -23,9 +24,10 @@ import org.slf4j.LoggerFactory;
 public final class DirectoryFile {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
     private static final List<String> NAMES = List.of("directory.a", "directory.b");
+    private static final String UNFINISHED = "directory.writing";
     private static final int MAGIC = 0x48574452;
     /** Stands for the formats of the whole data folder, as this file is the first that a server reads. */
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
 
     private static final int HEADER_BYTES = 12;
     private static final int MAX_BYTES = 64 << 20;
@@ -61,11 +63,12 @@ public final class DirectoryFile {
         bytes.putInt(MAGIC).putInt(FORMAT).putInt(0).put(body.toArray());
         bytes.putInt(8, checksum(bytes));
         for (String name : NAMES) {
-            try (Disk.File file = disk.open(name)) {
+            try (Disk.File file = disk.open(UNFINISHED)) {
                 file.write(0, bytes.rewind());
                 file.truncate(bytes.capacity());
                 file.sync();
             }
+            disk.rename(UNFINISHED, name);
         }
         disk.syncFolder();
     }

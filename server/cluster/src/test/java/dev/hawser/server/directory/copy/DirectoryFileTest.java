@@ -19,6 +19,21 @@ class DirectoryFileTest {
             Directory.founded(new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "east")), 1, 2));
 
     @Test
+    void aSaveNeverOverwritesTheCopyBeforeItSoNoCrashCanMixThem(@TempDir Path folder) throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder)) {
+            var file = new DirectoryFile(disk);
+            file.save(DIRECTORY);
+            Path sameFile = Files.createLink(folder.resolve("link"), folder.resolve("directory.a"));
+            byte[] before = Files.readAllBytes(sameFile);
+
+            file.save(Directory.founded(new Founding(8, List.of(new Member(1, "port-2:7400", true, true, "")), 1, 2)));
+
+            assertThat(sameFile).hasBinaryContent(before);
+            assertThat(Files.readAllBytes(folder.resolve("directory.a"))).isNotEqualTo(before);
+        }
+    }
+
+    @Test
     void anyDamageToOneFileIsNoticedAndTheOtherIsUsed(@TempDir Path folder) throws IOException {
         try (FileDisk disk = FileDisk.lock(folder)) {
             var file = new DirectoryFile(disk);
