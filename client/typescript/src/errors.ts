@@ -1,4 +1,4 @@
-import { type Aborted, type RefusalReason, type Refused, refused } from './outcomes.js';
+import { type Aborted, type Committed, type RefusalReason, type Refused, refused } from './outcomes.js';
 import type { TransactionId } from './wire/id.js';
 import type { Problem } from './wire/to-process.js';
 
@@ -38,6 +38,22 @@ export class OutcomeUnknownError extends HawserError {
 
   constructor(readonly id: TransactionId) {
     super(`The outcome of transaction ${id} is unknown. Resolve its id.`);
+  }
+}
+
+/** The transaction has committed, so do not run it again. But this process's own copy did not show it by the deadline. */
+export class CommittedNotInViewError<T = unknown> extends HawserError {
+  override name = 'CommittedNotInViewError';
+  readonly id: TransactionId;
+  readonly time: number;
+  /** What the last run of the body returned. */
+  readonly value: T;
+
+  constructor({ id, time, value }: Committed<T>) {
+    super(`Transaction ${id} has committed, so do not run it again. This process's copy does not show it yet.`);
+    this.id = id;
+    this.time = time;
+    this.value = value;
   }
 }
 

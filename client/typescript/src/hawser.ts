@@ -2,7 +2,7 @@ import type { ConnectionState } from './connection/connection.js';
 import { defaultOpener, type SocketOpener, urlOf } from './connection/socket.js';
 import { Tokens, type TokenSource } from './connection/tokens.js';
 import { Engine } from './engine.js';
-import { AbortedError, OutcomeUnknownError, RefusedError } from './errors.js';
+import { AbortedError, CommittedNotInViewError, OutcomeUnknownError, RefusedError } from './errors.js';
 import type { Outcome, Resolution } from './outcomes.js';
 import { Share } from './share.js';
 import type { TransactionOptions } from './transaction/calls.js';
@@ -82,11 +82,13 @@ export class Hawser {
    *
    * The body must be synchronous, and may run more than once, so keep side effects out of it. If it throws, nothing is
    * written. Any outcome but a commit rejects, with an `AbortedError`, a `RefusedError` or an `OutcomeUnknownError`.
+   * A commit that is durable, but not visible here by the deadline, rejects with a `CommittedNotInViewError`.
    */
   async transact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<T> {
     const outcome = await this.tryTransact(body, options);
     switch (outcome.status) {
       case 'committed':
+        if (!outcome.visible) throw new CommittedNotInViewError(outcome);
         return outcome.value;
       case 'aborted':
         throw new AbortedError(outcome);

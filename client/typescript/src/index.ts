@@ -9,6 +9,7 @@ export type { Socket, SocketOpener } from './connection/socket.js';
 export type { TokenSource } from './connection/tokens.js';
 export {
   AbortedError,
+  CommittedNotInViewError,
   HawserError,
   InDoubtError,
   NoSuchShareError,

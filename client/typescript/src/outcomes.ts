@@ -1,7 +1,7 @@
 import type { TransactionId } from './wire/id.js';
 
 /**
- * - `conflict`: it lost to other transactions until its deadline.
+ * - `conflict`: it lost to other transactions, or queued behind them, until its deadline.
  * - `guardFailed`: the condition of an update did not hold, or its object was absent.
  * - `outOfBounds`: a counter would have left its bounds.
  * - `nothingChanged`: it called `awaitChange`, and nothing that it read changed by the deadline.
@@ -10,13 +10,19 @@ import type { TransactionId } from './wire/id.js';
  */
 export type AbortReason = 'conflict' | 'guardFailed' | 'outOfBounds' | 'nothingChanged' | 'inDoubt' | 'fenced';
 
-export type RefusalReason = 'unavailable' | 'overloaded' | 'denied' | 'tooLarge' | 'invalid' | 'closed';
+/**
+ * - `tooLate`: its body took most of its deadline, or the deadline was too short for it to be sent at all.
+ * - `staleView`: this process's view stood still or lagged, so it had no snapshot that was recent enough.
+ * - `slowLink`: round trips to the gateway take too long for its deadline.
+ */
+export type RefusalReason =
+  'unavailable' | 'overloaded' | 'tooLate' | 'staleView' | 'slowLink' | 'denied' | 'tooLarge' | 'invalid' | 'closed';
 
 export interface Committed<T> {
   readonly status: 'committed';
   readonly id: TransactionId;
   readonly value: T;
-  /** The cluster's time of the commit. It is no date, and only its order matters. */
+  /** The cluster's time of the commit. It is no date, and only its order matters. It is the token for the option `after`. */
   readonly time: number;
   /** How many times the body ran. */
   readonly runs: number;
@@ -55,6 +61,7 @@ export type Outcome<T> = Committed<T> | Aborted | Refused | Unknown;
  * - `unknown`: the cluster did not answer. Ask again.
  */
 export type Resolution =
-  { readonly status: 'committed'; readonly time: number } | { readonly status: 'nothingWritten' | 'expired' | 'unknown' };
+  | { readonly status: 'committed'; readonly time: number }
+  | { readonly status: 'nothingWritten' | 'expired' | 'unknown' };
 
 export const refused = (reason: RefusalReason, message: string): Refused => ({ status: 'refused', reason, message });

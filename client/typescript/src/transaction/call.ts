@@ -18,6 +18,8 @@ import { Waiter } from './waiter.js';
 /** An attempt that is sent later than this before the deadline would too often end as unknown. */
 const LAST_SEND_MARGIN_MS = 250;
 const BYTES_PER_MS = 10_000;
+/** An attempt that loses, a turn, and a second attempt. */
+const ROUND_TRIPS_FOR_A_RERUN = 3;
 
 /** How a step ended: with the call's outcome, or with nothing, if the body is to run again. */
 type Step<T> = Promise<Outcome<T> | undefined>;
@@ -37,15 +39,16 @@ export class Call<T> {
   #runs = 0;
   #attempts = 0;
   #longestRunMs = 0;
-  /** What to report if the deadline comes while no attempt is under way. */
-  #setback: Aborted | Refused = refused('unavailable', 'Its deadline passed before it could be sent.');
+  #bodyMs = 0;
+  /** What last held it up. */
+  #setback: Aborted | Refused = refused('tooLate', 'Its deadline passed before it could be sent.');
 
   constructor(
     private readonly calls: Calls,
     private readonly id: TransactionId,
     private readonly body: (tx: Transaction) => T,
     label: string,
-    deadlineMs: number,
+    private readonly deadlineMs: number,
   ) {
     this.earliestTime = calls.views.latest.time;
     this.waiter = new Waiter(deadlineMs);
@@ -54,12 +57,17 @@ export class Call<T> {
     this.#turn = new Turn(calls.connection, id, label, this.#lastSendAtMs - marginMs);
   }
 
-  async outcome(mustAdopt: boolean): Promise<Outcome<T>> {
+  async outcome(mustAdopt: boolean, token: number): Promise<Outcome<T>> {
     try {
       if (mustAdopt) {
         const refusal = await adopt(this.calls, this.id, this.waiter);
         if (refusal) return refusal;
         this.#attempts = ADOPTED_BASE;
+      }
+      // An attempt commits later than its snapshot, so a snapshot that has reached the token is all that the order takes.
+      if (!(this.calls.views.latest.time >= token)) {
+        const refusal = await this.#awaitToken(token);
+        if (refusal) return refusal;
       }
       const place = (this.#place = this.calls.door.enter(() => this.waiter.check()));
       if (place.standing === 'queued') {
@@ -100,12 +108,23 @@ export class Call<T> {
     this.waiter.check();
   }
 
+  async #awaitToken(token: number): Promise<Refused | undefined> {
+    const { connection, views } = this.calls;
+    await this.waiter.until(() => views.latest.time >= token || !connection.takesCommits);
+    if (views.latest.time >= token) return undefined;
+    if (!connection.takesCommits) return connection.refusal();
+    return refused(
+      'staleView',
+      `The view did not reach its token, ${token}. It lags, or the token is not from this cluster.`,
+    );
+  }
+
   async #awaitRoom(place: Place): Promise<Outcome<T> | undefined> {
     const { connection } = this.calls;
     this.#setback = refused('overloaded', 'It waited too long to be sent. Slow down, and try again.');
     await this.waiter.until(() => place.standing !== 'queued' || !connection.takesCommits);
     if (!connection.takesCommits) return connection.refusal();
-    return place.standing === 'inFlight' ? undefined : this.#setback;
+    return place.standing === 'inFlight' ? undefined : this.#outOfTime();
   }
 
   /** Nothing is awaited between taking the snapshot and sending, so an attempt is as fresh as it can be. */
@@ -115,15 +134,20 @@ export class Call<T> {
     const draft = new Draft(views.latest, this.id, ++this.#runs);
     const startMs = performance.now();
     const result = draft.execute(this.body);
-    this.#longestRunMs = Math.max(this.#longestRunMs, performance.now() - startMs);
+    const runMs = performance.now() - startMs;
+    this.#bodyMs += runMs;
+    this.#longestRunMs = Math.max(this.#longestRunMs, runMs);
     if (!result) return this.#awaitChange(draft);
 
     const parts = draft.parts();
     if (parts.length === 0) return this.#committed(result.value, draft.time, true);
     const refusal = this.#refusal(draft, parts);
     if (refusal) return refusal;
-    if (performance.now() >= this.#lastSendAtMs) return this.#setback;
-    if (!connection.isUp) return this.#wait('inFlight', () => connection.isUp || this.#refusal(draft, parts));
+    if (performance.now() >= this.#lastSendAtMs) return this.#outOfTime();
+    if (!connection.isUp) {
+      this.#setback = refused('unavailable', 'The cluster did not answer by the deadline.');
+      return this.#wait('inFlight', () => connection.isUp || this.#refusal(draft, parts));
+    }
     return this.#submit(draft, parts, result.value);
   }
 
@@ -181,8 +205,14 @@ export class Call<T> {
         return refused('invalid', 'Its id has been used, or is not from this time. Run it with a new id.');
       case 'inDoubt':
         return this.#awaitSettling(share, denial.key);
-      default:
+      case 'conflict':
+      case 'blocked':
         this.#setback = this.#aborted('conflict', share, denial.key);
+        return this.#awaitTurn(draft, attempt, denial);
+      default:
+        if (this.#setback.status !== 'aborted') {
+          this.#setback = refused('unavailable', 'Its attempts did not reach all their groups in time.');
+        }
         return this.#awaitTurn(draft, attempt, denial);
     }
   }
@@ -243,7 +273,23 @@ export class Call<T> {
     this.#place?.become(standing);
     const isMet = await this.waiter.until(condition);
     this.#place?.become('inFlight');
-    return isMet || this.calls.connection.state === 'closed' ? undefined : this.#setback;
+    return isMet || this.calls.connection.state === 'closed' ? undefined : this.#outOfTime();
+  }
+
+  /** Says where the time went. What other transactions did is blamed only if the body, the link and the view are not. */
+  #outOfTime(): Aborted | Refused {
+    const { reason } = this.#setback;
+    const { roundTripMs } = this.calls.connection.probes;
+    const tookTooLong = (what: string, ms: number) =>
+      `${what} ${Math.round(ms)} ms, and its deadline is ${this.deadlineMs} ms.`;
+    if (this.#bodyMs > this.deadlineMs / 2) return refused('tooLate', tookTooLong('Its body took', this.#bodyMs));
+    if (reason === 'tooLate' || reason === 'overloaded' || reason === 'inDoubt') return this.#setback;
+    if (reason !== 'nothingChanged' && ROUND_TRIPS_FOR_A_RERUN * roundTripMs > this.deadlineMs) {
+      return refused('slowLink', tookTooLong('A round trip to the gateway takes', roundTripMs));
+    }
+    if (!this.calls.isViewStale) return this.#setback;
+    const advice = 'The group of some open share may be down, or the link may not carry all changes.';
+    return refused('staleView', `The view is ${Math.round(this.calls.views.latest.ageMs)} ms old. ${advice}`);
   }
 
   /** Lets go of all that others could be waiting for. */

@@ -14,6 +14,8 @@ import { Lines } from './lines.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
+/** A healthy view is vouched for four times a second. */
+const STALE_VIEW_MS = 1000;
 const MAX_LABEL_LENGTH = 60;
 
 export interface TransactionOptions {
@@ -23,6 +25,8 @@ export interface TransactionOptions {
   readonly deadlineMs?: number;
   /** An id from `newTransactionId`, stored beforehand so that the outcome survives this process. It serves once. One from another connection is first adopted, which takes an answer from every group. */
   readonly id?: TransactionId;
+  /** The time of a commit of any process, or of a snapshot. The body waits until the view has reached it, and so is ordered after it in every view. */
+  readonly after?: number;
 }
 
 /** The transactions in progress. */
@@ -34,6 +38,8 @@ export class Calls {
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();
   #unansweredBytes = 0;
+  /** The latest commit for which a call has waited in vain to see it in the view. */
+  #overdueCommitTime = 0;
 
   constructor(
     readonly connection: Connection,
@@ -58,12 +64,20 @@ export class Calls {
     const call = new Call(this, id, body, (options.label ?? '').slice(0, MAX_LABEL_LENGTH), options.deadlineMs);
     this.#byId.set(id, call);
     try {
-      const outcome = await call.outcome(!this.ids.isOwn(id));
+      const outcome = await call.outcome(!this.ids.isOwn(id), options.after ?? 0);
       if (outcome.status === 'unknown') this.ids.onUnknown(id);
+      if (outcome.status === 'committed' && !outcome.visible)
+        this.#overdueCommitTime = Math.max(this.#overdueCommitTime, outcome.time);
       return outcome;
     } finally {
       this.#byId.delete(id);
     }
+  }
+
+  /** Whether the view has stopped moving, or lags by more than the link's round trips explain. */
+  get isViewStale(): boolean {
+    const { ageMs, time } = this.views.latest;
+    return ageMs > STALE_VIEW_MS + 2 * this.connection.probes.roundTripMs || time < this.#overdueCommitTime;
   }
 
   /** Returns a time up to which this process has heard of every commit of the id's origin. */

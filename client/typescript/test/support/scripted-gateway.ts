@@ -95,9 +95,11 @@ export class ScriptedGateway {
     return this.#say(out.byte(7).varint(time).varint(0));
   }
 
-  /** Says that the first attempt has lost on a slot of the yard. */
-  deny(id: TransactionId, slot: string, rank: number): Promise<void> {
-    return this.#say(writeId(new Writer().byte(9), id).varint(1).varint(rank).byte(0).varint(1).key(slotKey(slot)));
+  /** Says that the first attempt has lost on a slot of the yard. The reason is as on the wire, where 0 is a conflict. */
+  deny(id: TransactionId, slot: string, rank: number, reason = 0): Promise<void> {
+    return this.#say(
+      writeId(new Writer().byte(9), id).varint(1).varint(rank).byte(reason).varint(1).key(slotKey(slot)),
+    );
   }
 
   grant(id: TransactionId, rank: number): Promise<void> {
@@ -108,11 +110,16 @@ export class ScriptedGateway {
     return this.#say(writeId(new Writer().byte(10), id).varint(1).byte(8).string('No leader.'));
   }
 
+  /** Shows that the gateway is alive, and answers no probe. */
   pulse(...unavailable: number[]): Promise<void> {
+    return this.pulseFor(0, ...unavailable);
+  }
+
+  pulseFor(probe: number, ...unavailable: number[]): Promise<void> {
     return this.#say(
       new Writer()
         .byte(13)
-        .varint(1)
+        .varint(probe)
         .varint(50)
         .list(unavailable, (out, share) => out.varint(share)),
     );

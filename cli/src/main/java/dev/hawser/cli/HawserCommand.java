@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
@@ -95,6 +96,7 @@ public final class HawserCommand {
     private static int explain(Exception failure, CommandLine command) throws Exception {
         boolean worded = failure instanceof StartupException
                 || failure instanceof HawserException
+                || failure instanceof CommittedNotInViewException
                 || failure instanceof IllegalArgumentException
                 || failure instanceof IllegalStateException;
         if (!worded || failure.getMessage() == null || System.getenv("HAWSER_DEBUG") != null) {

@@ -2,7 +2,7 @@ package dev.hawser;
 
 /** Why a transaction was aborted. */
 public enum AbortReason {
-    /** It lost to other transactions until its deadline. */
+    /** It lost to other transactions, or queued behind them, until its deadline. */
     CONFLICT,
     /** The guard of an {@link Update} did not hold, or the object to update was absent. The body is not run again. */
     GUARD_FAILED,

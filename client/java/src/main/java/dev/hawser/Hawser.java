@@ -79,6 +79,7 @@ public interface Hawser extends AutoCloseable {
      * latest committed state, which {@link #read} does not promise. One that throws is not checked, and may have seen a
      * stale snapshot. A body must not start another transaction.
      *
+     * @throws CommittedNotInViewException if it was applied, but this process's view did not show it by the deadline
      * @throws TransactionAbortedException if it was not applied, because a guard failed or it lost until the deadline
      * @throws RefusedException if it was not applied, because the cluster was out of reach or would not take it
      * @throws OutcomeUnknownException if it may have been applied; {@link #resolve} tells

@@ -1,6 +1,9 @@
 package dev.hawser;
 
-/** The base of the library's unchecked exceptions. None of them leaves a transaction's outcome open. */
+/**
+ * The base of the library's unchecked exceptions, but for {@link CommittedNotInViewException}.
+ * A transaction that ends with one was not applied.
+ */
 public class HawserException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

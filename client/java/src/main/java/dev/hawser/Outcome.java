@@ -14,6 +14,7 @@ public sealed interface Outcome<T extends @Nullable Object> {
     /**
      * Returns the body's value if the transaction committed.
      *
+     * @throws CommittedNotInViewException if it committed, and the view that it waited for did not catch up
      * @throws TransactionAbortedException if it was aborted
      * @throws RefusedException if it was refused
      * @throws OutcomeUnknownException if it may have committed
@@ -24,18 +25,35 @@ public sealed interface Outcome<T extends @Nullable Object> {
      * It is durable, and will never be lost.
      *
      * @param time its place in the serial order: a snapshot holds it if the snapshot's time is at least this. If it
-     *     was in doubt, it joins snapshots at a later time, and until then they cannot read the objects that it writes
+     *     was in doubt, it joins snapshots at a later time, and until then they cannot read the objects that it writes.
+     *     Another process can be given it as a token for {@link TransactionOptions#after}
      * @param attempts how many times the body ran
-     * @param inView whether this process's view holds it; false only with {@link TransactionOptions#untilDurable}, or if
-     *     the view could not catch up by the deadline
+     * @param visibility whether this process's view holds it
      * @param value what the last run of the body returned
      */
-    record Committed<T extends @Nullable Object>(TransactionId id, long time, int attempts, boolean inView, T value)
+    record Committed<T extends @Nullable Object>(TransactionId id, long time, int attempts, Visibility visibility, T value)
             implements Outcome<T> {
+        /** Tells whether this process's view held the commit when it was reported. */
+        public boolean inView() {
+            return visibility == Visibility.IN_VIEW;
+        }
+
         @Override
         public T orThrow() {
+            if (visibility == Visibility.OVERDUE) {
+                throw new CommittedNotInViewException(id, time, value);
+            }
             return value;
         }
+    }
+
+    /** Whether a process's own view held its commit when that was reported. */
+    enum Visibility {
+        IN_VIEW,
+        /** Not yet, and it was run {@link TransactionOptions#untilDurable}. */
+        NOT_AWAITED,
+        /** No: the deadline, an interrupt or a close came first. */
+        OVERDUE
     }
 
     /**

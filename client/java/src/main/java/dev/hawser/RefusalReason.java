@@ -6,8 +6,12 @@ public enum RefusalReason {
     UNAVAILABLE,
     /** The cluster, or this connection, has more work than it can hold. */
     OVERLOADED,
-    /** Its deadline passed before it could be sent, though it did not have to queue. */
+    /** Its body took most of its deadline, or the deadline was too short for it to be sent at all. */
     TOO_LATE,
+    /** This process's view stood still or lagged, so it had no snapshot that was recent enough. */
+    STALE_VIEW,
+    /** Round trips to the gateway take too long for its deadline. */
+    SLOW_LINK,
     /** The token does not grant what it needs. */
     DENIED,
     /** It, or one of its objects, is over the size limit. */

@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a transaction's body. It reads one snapshot together with its own writes, which stay private until the
- * commit. It belongs to the thread that runs the body, and is void once the body returns.
+ * commit. It belongs to the thread that runs the body, and is void once the body returns. If another thread uses it, as
+ * in a parallel stream, the call fails with {@link IllegalStateException} and commits nothing, whatever the body catches.
  *
  * <p>The library ends a run early by throwing through the body: when it touches a share that was opened after its
  * snapshot, or reads an object that is in doubt, for which it then waits. A body must not catch {@link Error}.

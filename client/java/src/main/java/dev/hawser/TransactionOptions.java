@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** How one transaction is run. Immutable: start from {@link #DEFAULT} or {@link #labelled}, and keep what is returned. */
 public final class TransactionOptions {
     /** No label, the connection's deadline, a new id, and an outcome that waits for this process's view. */
-    public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null);
+    public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null, 0);
 
     private static final int MAX_LABEL_LENGTH = 64;
 
@@ -16,18 +16,20 @@ public final class TransactionOptions {
     private final @Nullable TransactionId id;
     private final boolean awaitsView;
     private final @Nullable LongConsumer durableListener;
+    private final long afterTime;
 
     private TransactionOptions(
             String label,
             @Nullable Duration deadline,
             @Nullable TransactionId id,
             boolean awaitsView,
-            @Nullable LongConsumer durableListener) {
+            @Nullable LongConsumer durableListener, long afterTime) {
         this.label = label;
         this.deadline = deadline;
         this.id = id;
         this.awaitsView = awaitsView;
         this.durableListener = durableListener;
+        this.afterTime = afterTime;
     }
 
     /** Returns the defaults with a short name for this kind of transaction, which conflicts and the status show. */
@@ -36,13 +38,13 @@ public final class TransactionOptions {
             throw new IllegalArgumentException(
                     "A label has at most " + MAX_LABEL_LENGTH + " characters. Shorten '" + label + "'.");
         }
-        return new TransactionOptions(label, null, null, true, null);
+        return new TransactionOptions(label, null, null, true, null, 0);
     }
 
     /** Sets how long the transaction may take from its start, reruns included. */
     public TransactionOptions withDeadline(Duration deadline) {
         return new TransactionOptions(
-                label, HawserBuilder.requirePositive(deadline, "deadline"), id, awaitsView, durableListener);
+                label, HawserBuilder.requirePositive(deadline, "deadline"), id, awaitsView, durableListener, afterTime);
     }
 
     /**
@@ -54,12 +56,26 @@ public final class TransactionOptions {
      * {@link Hawser#resolve} takes an answer from every group.
      */
     public TransactionOptions withId(TransactionId id) {
-        return new TransactionOptions(label, deadline, id, awaitsView, durableListener);
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime);
+    }
+
+    /**
+     * Orders the transaction after a commit of any process, in every view, also if the two have no share in common. Without
+     * this, a watcher may be shown two commits that touch nothing in common in either order.
+     *
+     * <p>The body waits until this process's view has reached the token, which on a quiet cluster takes up to about half a
+     * second. A token that the view does not reach by the deadline ends the call as {@link RefusalReason#STALE_VIEW}.
+     *
+     * @param token the {@linkplain Outcome.Committed#time time of that commit}, or {@linkplain Snapshot#time of a snapshot}
+     *     that holds it. Of several tokens, the latest counts
+     */
+    public TransactionOptions after(long token) {
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, Math.max(afterTime, token));
     }
 
     /** Reports a commit as soon as it is durable. A local read straight afterwards may not show it yet. */
     public TransactionOptions untilDurable() {
-        return new TransactionOptions(label, deadline, id, false, durableListener);
+        return new TransactionOptions(label, deadline, id, false, durableListener, afterTime);
     }
 
     /**
@@ -67,7 +83,7 @@ public final class TransactionOptions {
      * connection's own thread, and must not block.
      */
     public TransactionOptions onDurable(LongConsumer listener) {
-        return new TransactionOptions(label, deadline, id, awaitsView, listener);
+        return new TransactionOptions(label, deadline, id, awaitsView, listener, afterTime);
     }
 
     /** Returns the label, which is empty if none was given. */
@@ -88,6 +104,11 @@ public final class TransactionOptions {
     /** Returns whether a commit is reported only once this process's view holds it. */
     public boolean awaitsView() {
         return awaitsView;
+    }
+
+    /** Returns the time that the transaction is ordered after, or 0. */
+    public long afterTime() {
+        return afterTime;
     }
 
     /** Returns who is told of durability, if anyone. */

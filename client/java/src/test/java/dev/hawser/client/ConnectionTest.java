@@ -151,6 +151,18 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void aRoutineMoveIsNotCalledAFailure() {
+        String next = gateway.dialled.get(0).equals("a:1") ? "b:1" : "a:1";
+        gateway.others.put(next, new ScriptedGateway(loop));
+
+        gateway.send(new ToProcess.Referral(List.of(next)));
+        loop.passMillis(100);
+
+        assertThat(gateway.isLinked()).isFalse();
+        assertThat(client.trouble()).contains("more than its part").doesNotContain("failed");
+    }
+
+    @Test
     void aProcessFollowsOneReferralAMinute() {
         var other = new ScriptedGateway(loop);
         String first = gateway.dialled.get(0);

@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,11 @@ import org.junit.jupiter.api.Test;
 class ContentionTest extends ClientStory {
     private static final Claim READS_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.READ);
     private static final Claim WRITES_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.WRITE);
+
+    @BeforeEach
+    void keepTheViewFresh() {
+        gateway.keepsViewFresh = true;
+    }
 
     @Test
     void aLoserOutwaitsItsPlaceInTheQueueSoThatNoTurnIsWastedOnIt() {
@@ -97,7 +103,7 @@ class ContentionTest extends ClientStory {
         assertThat(second.rank()).isEqualTo(7);
         commit(second, 102);
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, true, "theirs"));
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, Outcome.Visibility.IN_VIEW, "theirs"));
         assertThat(gateway.takeAll(ToGateway.EndTurn.class)).isEmpty();
     }
 

@@ -1,5 +1,8 @@
 package dev.hawser.client;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.concurrent.CompletableFuture;
+import dev.hawser.CommittedNotInViewException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,7 +53,7 @@ class OutcomesTest extends ClientStory {
         assertThat(call).isNotDone();
         gateway.send(end(105));
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, true, "full"));
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, Outcome.Visibility.IN_VIEW, "full"));
     }
 
     @Test
@@ -59,7 +62,14 @@ class OutcomesTest extends ClientStory {
         gateway.send(new ToProcess.Committed(submitted().id(), 1, 105));
         loop.passMillis(10_000);
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, false, "full"));
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, Outcome.Visibility.OVERDUE, "full"));
+        assertThatThrownBy(() -> done(call).orThrow())
+                .hasMessageContaining("has committed")
+                .isInstanceOfSatisfying(CommittedNotInViewException.class, thrown -> {
+                    assertThat(thrown.id()).isEqualTo(done(call).id());
+                    assertThat(thrown.time()).isEqualTo(105);
+                    assertThat(thrown.value()).isEqualTo("full");
+                });
     }
 
     @Test
@@ -80,7 +90,7 @@ class OutcomesTest extends ClientStory {
         var call = client.runAsync(options, tx -> write(tx, "yard", "slot", "x"));
         gateway.send(new ToProcess.Committed(submitted().id(), 1, 105));
 
-        assertThat(call).isDone();
+        assertThatCode(() -> done(call).orThrow()).doesNotThrowAnyException();
         assertThat(durableAt).containsExactly(105L);
     }
 
@@ -99,6 +109,58 @@ class OutcomesTest extends ClientStory {
         reconnect();
         loop.passMillis(5_000);
         assertNothingSubmitted();
+    }
+
+    @Test
+    void aLateVerdictOnAnEarlierAttemptSaysNothingOfThePresentOne() {
+        var call = rewriteSlot("!");
+        Attempt first = submitted();
+        deny(first, Denial.Reason.CONFLICT, 7);
+        gateway.send(new ToProcess.TurnGranted(first.id(), gateway.take(ToGateway.AskTurn.class).request(), 7));
+        Attempt second = submitted();
+
+        // Taken for the second attempt's, these would start a third, or report as failed what then commits.
+        deny(first, Denial.Reason.CONFLICT, 7);
+        deny(first, Denial.Reason.GUARD_FAILED, 7);
+        gateway.send(new ToProcess.Refused(first.id(), first.number(), problem(Problem.Code.OVERLOADED)));
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isEmpty();
+        assertThat(call).isNotDone();
+
+        commit(second, 101);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aBodyThatIsOrderedAfterATokenRunsOnlyOnAViewThatHasReachedIt() {
+        client.runAsync(TransactionOptions.DEFAULT.after(150), tx -> write(tx, "yard", "effect", "x"));
+        gateway.send(end(149));
+        assertNothingSubmitted();
+
+        gateway.send(end(150));
+
+        assertThat(submitted().snapshot()).isEqualTo(150);
+    }
+
+    @Test
+    void aTokenThatTheViewNeverReachesIsRefusedAndNeverSent() {
+        var call = client.runAsync(TransactionOptions.DEFAULT.after(Long.MAX_VALUE), tx -> write(tx, "yard", "a", "x"));
+        loop.passMillis(10_000);
+
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContainingAll("STALE_VIEW", "token");
+        assertNothingSubmitted();
+    }
+
+    @Test
+    void aTransactionThatAnotherThreadUsesCommitsNothingEvenIfTheErrorIsSwallowed() {
+        var call = client.runAsync(tx -> {
+            write(tx, "yard", "a", "x");
+            CompletableFuture.runAsync(() -> write(tx, "yard", "b", "x"), task -> new Thread(task).start())
+                    .exceptionally(swallowed -> null)
+                    .join();
+        });
+
+        assertNothingSubmitted();
+        assertThatThrownBy(() -> done(call)).hasMessageContainingAll("another thread", "Nothing");
     }
 
     @Test
@@ -277,6 +339,6 @@ class OutcomesTest extends ClientStory {
         gateway.send(entry(YARD, 102, foreign(2), put("slot", "empty")), end(102));
         gateway.send(new ToProcess.Committed(submitted().id(), 1, 102));
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, true, "free"));
+        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, Outcome.Visibility.IN_VIEW, "free"));
     }
 }

@@ -33,11 +33,16 @@ final class ScriptedGateway implements Dialer {
     List<Integer> unavailable = List.of();
     boolean answering = true;
     boolean congested;
+    /** Whether each probe is also named by an empty frame, which keeps the view's age low. */
+    boolean keepsViewFresh;
+
     long lastProbe;
+    long roundTripMillis;
 
     private final ManualLoop loop;
     private final List<ToGateway> heard = new ArrayList<>();
     private @Nullable ScriptedLink current;
+    private long view;
 
     ScriptedGateway(ManualLoop loop) {
         this.loop = loop;
@@ -95,6 +100,14 @@ final class ScriptedGateway implements Dialer {
         return taken.get(0);
     }
 
+    private void afterRoundTrip(Runnable answer) {
+        if (roundTripMillis == 0) {
+            loop.execute(answer);
+        } else {
+            loop.schedule(1_000 * roundTripMillis, answer);
+        }
+    }
+
     private ScriptedLink link() {
         return Objects.requireNonNull(current);
     }
@@ -113,6 +126,7 @@ final class ScriptedGateway implements Dialer {
             var out = new ByteWriter();
             for (ToProcess message : messages) {
                 message.write(out);
+                view = message instanceof ToProcess.FrameEnd end ? end.view() : view;
             }
             if (open) {
                 listener.onMessage(out.toArray());
@@ -132,7 +146,10 @@ final class ScriptedGateway implements Dialer {
                     loop.execute(() -> deliver(new ToProcess.Welcome(CLUSTER, 0, 50, advertised)));
                 } else if (message instanceof ToGateway.Probe probe && answering) {
                     lastProbe = probe.number();
-                    loop.execute(() -> deliver(new ToProcess.Pulse(probe.number(), 50, unavailable)));
+                    afterRoundTrip(() -> deliver(new ToProcess.Pulse(probe.number(), 50, unavailable)));
+                    if (keepsViewFresh) {
+                        loop.execute(() -> deliver(new ToProcess.FrameEnd(view, probe.number())));
+                    }
                 }
             }
         }

@@ -53,7 +53,11 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         private final RawSnapshot snapshot;
         private final Map<String, Boolean> heldByShare = new HashMap<>();
         private final Map<String, ShareWriter> readsByShare = new HashMap<>();
+        private final Thread owner = Thread.currentThread();
         private volatile boolean stopped;
+
+        /** Reads on other threads, as in a parallel stream, are not noted. The block then depends on everything. */
+        private volatile boolean readElsewhere;
 
         Recording(RawSnapshot snapshot) {
             this.snapshot = snapshot;
@@ -61,7 +65,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
 
         @Override
         public ShareReader reader(String share) {
-            if (stopped || !holds(share)) {
+            if (!isNoting() || !holds(share)) {
                 return snapshot.reader(share);
             }
             return readsByShare.computeIfAbsent(
@@ -73,7 +77,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
 
         @Override
         public boolean holds(String share) {
-            return stopped ? snapshot.holds(share) : heldByShare.computeIfAbsent(share, snapshot::holds);
+            return isNoting() ? heldByShare.computeIfAbsent(share, snapshot::holds) : snapshot.holds(share);
         }
 
         @Override
@@ -86,12 +90,20 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
             return snapshot.age();
         }
 
+        private boolean isNoting() {
+            if (!stopped && !owner.equals(Thread.currentThread())) {
+                readElsewhere = true;
+                return false;
+            }
+            return !stopped;
+        }
+
         void stop() {
             stopped = true;
         }
 
         boolean differsFrom(RawSnapshot later) {
-            return heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
+            return readElsewhere || heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
                     || readsByShare.values().stream()
                             .anyMatch(reads ->
                                     differs(reads, copyOf(later, reads.base().name())));

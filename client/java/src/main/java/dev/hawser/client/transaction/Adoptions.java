@@ -37,7 +37,7 @@ final class Adoptions {
     private void proceed(Call call) {
         call.adoption = null;
         call.nextAttempt = Attempt.ADOPTED_BASE + 1;
-        stages.enter(call, Stage.UNSENT);
+        stages.awaitFirstRun(call);
         dispatcher.sendUnsent();
     }
 }

@@ -109,11 +109,11 @@ public final class Bodies {
         }
 
         final void runAndHandOver() {
-            handOver(mustWaitForRoom() ? new Run.Deferred() : run());
+            handOver(mustWait() ? new Run.Deferred() : run());
         }
 
-        final boolean mustWaitForRoom() {
-            return !call.knownToLoop && door.hasQueue();
+        final boolean mustWait() {
+            return !call.knownToLoop && (door.hasQueue() || !ViewWaits.hasReachedToken(views.latest(), call));
         }
 
         final void handOver(Run run) {
@@ -133,15 +133,19 @@ public final class Bodies {
                 var draft = new Draft(call.publicId, number, views);
                 try {
                     Object value = applyBody(draft);
-                    if (draft.stop() == null) {
+                    if (draft.stop() == null && draft.useByAnotherThread() == null) {
                         return seal(draft, value);
                     }
                 } catch (Submission.Unsendable unsendable) {
                     return new Run.Settled(call.refused(unsendable.reason, unsendable.advice));
                 } catch (Throwable thrown) {
-                    if (draft.stop() == null) {
+                    if (draft.stop() == null && draft.useByAnotherThread() == null) {
                         return new Run.Settled(Ending.threw(thrown));
                     }
+                }
+                IllegalStateException misuse = draft.useByAnotherThread();
+                if (misuse != null) {
+                    return new Run.Settled(Ending.threw(new IllegalStateException(misuse.getMessage(), misuse)));
                 }
                 if (draft.stop() != Draft.Stop.NEWER_SHARE) {
                     return new Run.Stopped(draft);
@@ -243,7 +247,7 @@ public final class Bodies {
             if (!admit()) {
                 return;
             }
-            if (mustWaitForRoom()) {
+            if (mustWait()) {
                 handOver(new Run.Deferred());
             } else {
                 runAgain();

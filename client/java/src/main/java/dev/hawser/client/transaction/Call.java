@@ -30,6 +30,8 @@ final class Call {
     enum Stage {
         /** The sole use of its id, which another process minted. Its body has not run yet. */
         ADOPTING,
+        /** The view to reach the time that it is ordered after. Its body has not run yet. */
+        AWAITING_TOKEN,
         /** Its body, which runs or is about to. */
         RUNNING,
         /** A session with room for its attempt. Its body may not have run yet. */
@@ -127,8 +129,9 @@ final class Call {
     long resendAtMicros;
     long commitTime;
 
-    /** What it last lost on or waited for, which is blamed if the deadline comes. */
-    AbortReason obstacle = AbortReason.CONFLICT;
+    /** What other transactions last did to hold it up, if they have done anything. */
+    @Nullable
+    AbortReason obstacle;
 
     @Nullable
     Spot contested;
@@ -168,6 +171,13 @@ final class Call {
         runMicros = Math.max(runMicros, tookMicros);
         threadWaitMicros = Math.max(0, tookMicros - (bodyMicros - bodyMicrosBefore));
         bodyMicrosBefore = bodyMicros;
+        runsBefore = runs;
+    }
+
+    /** Returns how long its runs have spent in the body, the present one included. */
+    long bodyMicrosAt(long nowMicros) {
+        boolean isInBody = stage == Stage.RUNNING && runs > runsBefore;
+        return bodyMicrosBefore + (isInBody ? nowMicros - stageSinceMicros : 0);
     }
 
     Submission submission() {
@@ -202,8 +212,8 @@ final class Call {
     }
 
     @SuppressWarnings("NullAway") // The value is of the body's type, which may include null.
-    Ending committed(boolean inView) {
-        return Ending.of(new Outcome.Committed<@Nullable Object>(publicId, commitTime, runs, inView, value));
+    Ending committed(Outcome.Visibility visibility) {
+        return Ending.of(new Outcome.Committed<@Nullable Object>(publicId, commitTime, runs, visibility, value));
     }
 
     Ending aborted(AbortReason reason) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.Outcome;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.shortcut.Shortcuts;
@@ -66,7 +67,7 @@ public final class Calls {
         } else if (run instanceof Run.Foreign) {
             adoptions.begin(call);
         } else {
-            stages.enter(call, Stage.UNSENT);
+            stages.awaitFirstRun(call);
         }
         dispatcher.sendUnsent();
     }
@@ -86,7 +87,7 @@ public final class Calls {
             // Its lines stay held until the view has the commit, or the next in line would read the old values.
             stages.viewWaits.awaitCommit(call);
             if (!call.options.awaitsView()) {
-                call.report(call.committed(false));
+                call.report(call.committed(Outcome.Visibility.NOT_AWAITED));
             }
         }
         dispatcher.sendUnsent();
@@ -97,7 +98,7 @@ public final class Calls {
             doom.onInView(call);
         }
         for (Call call : committed) {
-            stages.end(call, call.committed(true));
+            stages.end(call, call.committed(Outcome.Visibility.IN_VIEW));
         }
     }
 
@@ -116,7 +117,7 @@ public final class Calls {
         } else if (reason == Denial.Reason.IN_DOUBT) {
             dispatcher.awaitSettling(call, spot);
         } else {
-            dispatcher.onLoss(call, spot);
+            dispatcher.onLoss(call, spot, reason == Denial.Reason.CONFLICT || reason == Denial.Reason.BLOCKED);
         }
         dispatcher.sendUnsent();
     }
@@ -172,6 +173,7 @@ public final class Calls {
         if (!views.isHeldBack()) {
             stages.viewWaits.heldBack().forEach(stages::runAgain);
         }
+        stages.viewWaits.tokensReachedIn(view).forEach(stages::awaitFirstRun);
         if (changed) {
             stages.viewWaits.changedIn(view).forEach(stages::runAgain);
         }

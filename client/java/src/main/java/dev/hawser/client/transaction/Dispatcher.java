@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.Outcome;
 import dev.hawser.AbortReason;
 import dev.hawser.ConnectionState;
 import dev.hawser.RefusalReason;
@@ -38,7 +39,7 @@ final class Dispatcher {
         if (ready.submission().touchesNothing() && connection.state() != ConnectionState.CLOSED) {
             call.commitTime = ready.draft().snapshotTime();
             call.tellDurable();
-            stages.end(call, call.committed(true));
+            stages.end(call, call.committed(Outcome.Visibility.IN_VIEW));
         } else if (sender.retain(call, ready.submission())) {
             place(call, false);
         } else {
@@ -63,9 +64,9 @@ final class Dispatcher {
         }
     }
 
-    void onLoss(Call call, @Nullable Spot spot) {
+    void onLoss(Call call, @Nullable Spot spot, boolean toRival) {
         call.draft = null;
-        call.obstacle = AbortReason.CONFLICT;
+        call.obstacle = toRival ? AbortReason.CONFLICT : call.obstacle;
         call.contested = spot != null ? spot : call.contested;
         Stage next = queueFor(call, spot);
         if (spot != null && stages.crowds.shutOut(call, next)) {
@@ -146,12 +147,13 @@ final class Dispatcher {
         Spot lostOn = busy != null ? busy : doom.overwrittenRead(call, views.latest(), stages.count());
         Spot hot = lostOn == null ? stages.turnRequests.hotKeyOf(call) : null;
         if (hot != null) {
-            onLoss(call, hot);
+            onLoss(call, hot, true);
         } else if (lostOn != null && busy == null && mayHaveLostToOwnCommit(call, lostOn)) {
+            call.obstacle = AbortReason.CONFLICT;
             call.contested = lostOn;
             stages.runAgain(call);
         } else if (lostOn != null) {
-            onLoss(call, lostOn);
+            onLoss(call, lostOn, true);
         } else if (hasWaitedForRoom || sender.hasRoomFor(call)) {
             send(call);
         } else {

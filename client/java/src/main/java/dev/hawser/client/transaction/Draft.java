@@ -30,7 +30,8 @@ final class Draft implements RawTransaction {
     private final Views views;
     private final int closingsBefore;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
-    private boolean over;
+    private final Thread owner = Thread.currentThread();
+    private volatile boolean over;
     private boolean knownOverwritten;
     private long unchangedThrough;
 
@@ -38,6 +39,9 @@ final class Draft implements RawTransaction {
     private @Nullable Stop stop;
 
     private @Nullable Spot doubtful;
+
+    /** Likewise recorded: the other thread's write is missing, so the rest must not commit. */
+    private volatile @Nullable IllegalStateException useByAnotherThread;
 
     Draft(TransactionId id, int run, Views views) {
         this.id = id;
@@ -87,6 +91,11 @@ final class Draft implements RawTransaction {
     @Nullable
     Stop stop() {
         return stop;
+    }
+
+    @Nullable
+    IllegalStateException useByAnotherThread() {
+        return useByAnotherThread;
     }
 
     /** Returns the key in doubt that stopped the run. */
@@ -164,6 +173,13 @@ final class Draft implements RawTransaction {
         if (over) {
             throw new IllegalStateException(
                     "This transaction's body has returned. Use a transaction only inside its body.");
+        }
+        if (!owner.equals(Thread.currentThread())) {
+            var misuse = new IllegalStateException("Transaction " + id + " was used by another thread than its body's, "
+                    + "as in a parallel stream. Nothing of it is committed. Compute in parallel if you like, but read and "
+                    + "write on the body's own thread.");
+            useByAnotherThread = misuse;
+            throw misuse;
         }
     }
 

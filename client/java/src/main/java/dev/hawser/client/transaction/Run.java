@@ -14,7 +14,7 @@ sealed interface Run {
     /** It has settled the call without the cluster. */
     record Settled(Ending ending) implements Run {}
 
-    /** The body has not run, because other calls already wait for room. */
+    /** The body has not run, because other calls already wait for room, or the view has not reached its token. */
     record Deferred() implements Run {}
 
     /** The body has not run, because its id must be adopted first. */

@@ -77,7 +77,7 @@ final class Sender {
         sentCount += (next == Stage.SENT ? 1 : 0) - (call.stage == Stage.SENT ? 1 : 0);
         awaitingTurns += (next == Stage.AWAITING_TURN ? 1 : 0) - (call.stage == Stage.AWAITING_TURN ? 1 : 0);
         setTakesRoom(call, next == Stage.RUNNING || next == Stage.SENT || next == Stage.COMMITTED);
-        call.admitted |= next != Stage.UNSENT;
+        call.admitted |= next != Stage.UNSENT && next != Stage.AWAITING_TOKEN;
         if (call.stage == Stage.UNSENT) {
             unsent.remove(call);
             door.backlog.onLeft(call.stageSinceMicros, nowMicros);

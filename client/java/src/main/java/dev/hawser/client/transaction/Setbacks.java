@@ -1,5 +1,8 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.client.view.View;
+import dev.hawser.AbortReason;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -13,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call is told when the cluster does not settle it. */
 final class Setbacks {
+    /** A healthy view is vouched for four times a second. */
+    private static final long STALE_VIEW_MICROS = Micros.ofSeconds(1);
+
+    /** An attempt that loses, a turn, and a second attempt. */
+    private static final int ROUND_TRIPS_FOR_A_RERUN = 3;
+
     private Setbacks() {}
 
     /** Returns the refusal for a call that cannot be sent as things stand, or null if it can. */
@@ -35,9 +44,9 @@ final class Setbacks {
     }
 
     /** Returns all that is known of a call that can wait no longer. */
-    static Ending lastWord(Call call, Connection connection) {
+    static Ending lastWord(Call call, Connection connection, View view, long overdueCommitTime, long nowMicros) {
         if (call.stage == Stage.COMMITTED) {
-            return call.committed(false);
+            return call.committed(Outcome.Visibility.OVERDUE);
         } else if (call.stage == Stage.SENT && !call.submission().attempt.writesNothing()) {
             return Ending.of(new Outcome.Unknown<>(call.publicId));
         } else if (connection.state() == ConnectionState.CLOSED) {
@@ -49,6 +58,19 @@ final class Setbacks {
                             + call.adoption.obstacle());
         } else if (call.stage == Stage.SENT || (call.stage == Stage.UNSENT && !connection.isUp())) {
             return call.refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
+        } else if (call.stage == Stage.AWAITING_TOKEN) {
+            return call.refused(
+                    RefusalReason.STALE_VIEW,
+                    "This process's view, at %d, did not reach its token, %d. The view lags, or the token is not from this cluster."
+                            .formatted(view.time(), call.options.afterTime()));
+        }
+        long allowedMicros = call.deadlineMicros - call.startMicros;
+        long bodyMicros = call.bodyMicrosAt(nowMicros);
+        if (bodyMicros > allowedMicros / 2) {
+            return call.refused(
+                    RefusalReason.TOO_LATE,
+                    "Its body took %,d ms, and its deadline is %,d ms. Make the body quicker, or allow it more time."
+                            .formatted(bodyMicros / 1_000, allowedMicros / 1_000));
         }
         boolean inFirstRun = call.stage == Stage.RUNNING && call.runs <= 1 && call.contested == null;
         if (inFirstRun && !call.waitedForRoom) {
@@ -56,8 +78,25 @@ final class Setbacks {
                     RefusalReason.TOO_LATE, "Its deadline passed before it could be sent. Allow it more time.");
         } else if (call.stage == Stage.UNSENT || inFirstRun) {
             return call.refused(RefusalReason.OVERLOADED, "It waited too long to be sent. Slow down, and try again.");
+        } else if (call.obstacle == AbortReason.IN_DOUBT) {
+            return call.aborted(AbortReason.IN_DOUBT);
         }
-        return call.aborted(call.obstacle);
+        long roundTripMicros = connection.probes().roundTripMicros();
+        long ageMicros = Micros.of(view.age());
+        if (call.obstacle != AbortReason.NOTHING_CHANGED && ROUND_TRIPS_FOR_A_RERUN * roundTripMicros > allowedMicros) {
+            return call.refused(
+                    RefusalReason.SLOW_LINK,
+                    "A round trip to the gateway takes %,d ms, and its deadline is %,d ms. Allow it more time."
+                            .formatted(roundTripMicros / 1_000, allowedMicros / 1_000));
+        } else if (ageMicros > STALE_VIEW_MICROS + 2 * roundTripMicros || view.time() < overdueCommitTime) {
+            return call.refused(
+                    RefusalReason.STALE_VIEW,
+                    "This process's view is %,d ms old. The group of some open share may be down, or the link may not carry all changes."
+                            .formatted(ageMicros / 1_000));
+        }
+        return call.obstacle != null
+                ? call.aborted(call.obstacle)
+                : call.refused(RefusalReason.UNAVAILABLE, "Its attempts did not reach all their groups in time.");
     }
 
     static Ending crowdedOut(Call call, Spot spot) {

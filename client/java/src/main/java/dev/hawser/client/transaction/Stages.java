@@ -27,7 +27,11 @@ final class Stages {
 
     private final Loop loop;
     private final Connection connection;
+    private final Views views;
     private final TransactionIds ids;
+
+    /** The latest commit for which a call has waited in vain to see it in the view. */
+    private long overdueCommitTime;
 
     /** In order of arrival, and so of {@link Call#earliestTime}. */
     private final Map<TxId, Call> byId = new LinkedHashMap<>();
@@ -35,6 +39,7 @@ final class Stages {
     Stages(Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids, Door door) {
         this.loop = loop;
         this.connection = connection;
+        this.views = views;
         this.ids = ids;
         sender = new Sender(connection, shortcuts, views, door);
         turnRequests = new TurnRequests(loop, sender, connection, shortcuts);
@@ -82,6 +87,10 @@ final class Stages {
         lobbies.afterStage(call);
     }
 
+    void awaitFirstRun(Call call) {
+        enter(call, ViewWaits.hasReachedToken(views.latest(), call) ? Stage.UNSENT : Stage.AWAITING_TOKEN);
+    }
+
     void runAgain(Call call) {
         enter(call, Stage.RUNNING);
         call.draft = null;
@@ -106,7 +115,10 @@ final class Stages {
         if (call.stage == Stage.DONE) {
             return;
         }
-        Ending ending = Setbacks.lastWord(call, connection);
+        if (call.stage == Stage.COMMITTED) {
+            overdueCommitTime = Math.max(overdueCommitTime, call.commitTime);
+        }
+        Ending ending = Setbacks.lastWord(call, connection, views.latest(), overdueCommitTime, loop.nowMicros());
         if (ending.outcome() instanceof Outcome.Unknown) {
             ids.onUnknown(call.id, loop.random());
         }

@@ -82,7 +82,7 @@ final class Sweeper {
                     stages.sender.resendIfDue(call, now);
                 }
             }
-            case ADOPTING, UNSENT, HELD_BACK -> stages.endIfRefused(call);
+            case ADOPTING, AWAITING_TOKEN, UNSENT, HELD_BACK -> stages.endIfRefused(call);
             case IN_LINE, IN_LOBBY, AWAITING_TURN -> {
                 if (!stages.endIfRefused(call) && stages.sender.isTooLateToWait(call, now)) {
                     stages.giveUp(call);

@@ -23,7 +23,13 @@ final class ViewWaits {
 
     private final PriorityQueue<Committed> byCommitTime = new PriorityQueue<>();
     private final Set<Call> awaitingChange = new LinkedHashSet<>();
+    private final Set<Call> awaitingToken = new LinkedHashSet<>();
     private final Set<Call> heldBack = new LinkedHashSet<>();
+
+    /** An attempt commits later than its snapshot, so a snapshot that has reached the token is all that the order takes. */
+    static boolean hasReachedToken(View view, Call call) {
+        return view.time() >= call.options.afterTime();
+    }
 
     static boolean holds(View view, Call call) {
         return view.time() >= call.commitTime && !view.isInDoubt(call.id);
@@ -47,12 +53,22 @@ final class ViewWaits {
             awaitingChange.remove(call);
         } else if (call.stage == Stage.HELD_BACK) {
             heldBack.remove(call);
+        } else if (call.stage == Stage.AWAITING_TOKEN) {
+            awaitingToken.remove(call);
         }
         if (next == Stage.AWAITING_CHANGE) {
             awaitingChange.add(call);
         } else if (next == Stage.HELD_BACK) {
             heldBack.add(call);
+        } else if (next == Stage.AWAITING_TOKEN) {
+            awaitingToken.add(call);
         }
+    }
+
+    List<Call> tokensReachedIn(View view) {
+        return awaitingToken.isEmpty()
+                ? List.of()
+                : awaitingToken.stream().filter(call -> hasReachedToken(view, call)).toList();
     }
 
     List<Call> heldBack() {

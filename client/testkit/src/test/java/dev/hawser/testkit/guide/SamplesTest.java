@@ -74,6 +74,21 @@ class SamplesTest {
     }
 
     @Test
+    void causeAndEffect() throws OutcomeUnknownException {
+        try (Hawser other = cluster.connect()) {
+            SharedCounter departures = other.create("gate").counter("departures");
+
+            hawser.run(tx -> yard.delete(tx, "A-12"));
+            long token = hawser.snapshot().time(); // Or Outcome.Committed.time(). Send it along with the message.
+
+            // In the process that gets the message:
+            other.run(TransactionOptions.DEFAULT.after(token), tx -> departures.add(tx, 1));
+
+            assertThat(other.snapshot().time()).isGreaterThan(token);
+        }
+    }
+
+    @Test
     void reading() throws Exception {
         Snapshot snapshot = hawser.snapshot();
         Map<String, Container> firstRow = yard.scan(snapshot, "A-10", "A-20", 100);

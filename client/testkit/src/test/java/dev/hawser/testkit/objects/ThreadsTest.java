@@ -1,5 +1,7 @@
 package dev.hawser.testkit.objects;
 
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +37,37 @@ class ThreadsTest extends TwoProcesses {
                 tx -> counts.put(tx, "key", 1));
 
         assertThat(threads).hasSizeGreaterThan(1).containsOnly(Thread.currentThread());
+    }
+
+    @Test
+    void aParallelStreamInABodyCommitsWholeOrNotAtAll() throws Exception {
+        for (int round = 0; round < 200; round++) {
+            SharedMap<Integer, Integer> numbers = yard.map("parallel" + round, Integer.class, Integer.class);
+            int expected = 100;
+            try {
+                us.run(tx -> IntStream.range(0, 100).parallel().forEach(i -> numbers.put(tx, i, i)));
+            } catch (IllegalStateException misuse) {
+                assertThat(misuse).hasMessageContaining("another thread");
+                expected = 0;
+            }
+            assertThat(numbers.size(us.snapshot())).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aLiveQueryThatReadsOnManyThreadsMissesNoChange() throws Exception {
+        SharedMap<Integer, Integer> numbers = yard.map("numbers", Integer.class, Integer.class);
+        BlockingQueue<Long> counts = new LinkedBlockingQueue<>();
+        us.liveQuery(
+                ForkJoinPool.commonPool(),
+                now -> IntStream.range(0, 20_000).parallel().filter(i -> numbers.containsKey(now, i)).count(),
+                counts::add);
+
+        for (int count = 0; count < 50; count++) {
+            assertThat(next(counts)).isEqualTo(count);
+            int key = 397 * count;
+            us.run(tx -> numbers.put(tx, key, 1));
+        }
     }
 
     @Test

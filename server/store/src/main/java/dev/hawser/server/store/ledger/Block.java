@@ -1,5 +1,7 @@
 package dev.hawser.server.store.ledger;
 
+import java.util.function.LongPredicate;
+import java.util.function.Consumer;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -29,6 +31,9 @@ final class Block {
     /** Made by the first search. The blocks of an origin whose ids come in order are never searched, and need none. */
     private @Nullable BirthFilter filter;
 
+    /** Only spares the work of finding that out again. */
+    private boolean holdsOnlyAdoptersCommits;
+
     private Block(Slice data, long lowestBirth, long highestBirth, long newestCommit, long highestBirthSoFar) {
         this.data = data;
         this.lowestBirth = lowestBirth;
@@ -49,6 +54,26 @@ final class Block {
         }
     }
 
+    /** Returns a block of just the commits that adopters made, or null if there are none. */
+    @Nullable
+    Block onlyAdoptersCommits() {
+        if (holdsOnlyAdoptersCommits) {
+            return this;
+        }
+        var kept = new Builder();
+        decode(data, birth -> true, verdict -> {
+            if (verdict.isAdoptersCommit()) {
+                kept.add(verdict);
+            }
+        });
+        if (kept.out.size() == 0) {
+            return null;
+        }
+        Block rest = kept.seal(highestBirthSoFar);
+        rest.holdsOnlyAdoptersCommits = true;
+        return rest;
+    }
+
     void write(ByteWriter out) {
         out.writeSlice(data);
         out.writeVarint(lowestBirth)
@@ -62,15 +87,19 @@ final class Block {
     }
 
     private static void decode(Slice data, long birth, List<Verdict> found) {
-        long current = 0;
+        decode(data, other -> other == birth, found::add);
+    }
+
+    private static void decode(Slice data, LongPredicate isWanted, Consumer<Verdict> found) {
+        long birth = 0;
         for (ByteReader in = data.reader(); in.hasMore(); ) {
-            current += in.readSigned();
+            birth += in.readSigned();
             long header = in.readVarint();
             long detail = in.readSigned();
-            if (current == birth) {
+            if (isWanted.test(birth)) {
                 Verdict.Kind kind = KINDS[(int) (header % KINDS.length)];
                 int attempt = (int) (header / KINDS.length);
-                found.add(new Verdict(kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail));
+                found.accept(new Verdict(kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail));
             }
         }
     }

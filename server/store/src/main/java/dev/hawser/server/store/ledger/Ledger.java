@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An id born below the floor can no longer commit, which is what makes it safe to forget its denials. A commit is
  * forgotten once it lies below the floor and its sender has acknowledged it, or else once it lies below the long floor.
+ * Acknowledgements come from the process that minted the id, so they do not count for the commit of an adopter.
  */
 public final class Ledger {
     private static final Denial.Reason[] REASONS = Denial.Reason.values();

@@ -46,13 +46,32 @@ final class OriginLog {
 
     /** Drops the blocks that have served their time, and tells whether none is left. */
     boolean forget(long floor, long longFloor) {
-        Predicate<Block> spent = block -> Math.max(block.highestBirth, block.newestCommit) < floor
-                && (block.newestCommit <= heardThrough || block.newestCommit < longFloor);
-        sealed.removeIf(spent);
-        if (filling != null && spent.test(filling.peek(highestBirth))) {
-            filling = null;
+        List<Block> before = List.copyOf(sealed);
+        sealed.clear();
+        for (Block block : before) {
+            Block rest = restOf(block, floor, longFloor);
+            if (rest != null) {
+                sealed.add(rest);
+            }
+        }
+        if (filling != null) {
+            Block whole = filling.peek(highestBirth);
+            Block rest = restOf(whole, floor, longFloor);
+            if (!whole.equals(rest)) {
+                filling = rest == null ? null : Block.Builder.resume(rest);
+            }
         }
         return sealed.isEmpty() && filling == null;
+    }
+
+    /** Returns what must still be kept of a block, or null. The minter cannot know what an adopter has heard. */
+    private @Nullable Block restOf(Block block, long floor, long longFloor) {
+        if (Math.max(block.highestBirth, block.newestCommit) >= floor) {
+            return block;
+        } else if (block.newestCommit < longFloor) {
+            return null;
+        }
+        return block.newestCommit <= heardThrough ? block.onlyAdoptersCommits() : block;
     }
 
     /** Returns the log as pieces that never change, each small enough for a chunk of a checkpoint. */

@@ -1,5 +1,7 @@
 package dev.hawser.server.store.ledger;
 
+import dev.hawser.kernel.commit.Attempt;
+
 /**
  * One record of the ledger.
  *
@@ -15,6 +17,10 @@ record Verdict(Kind kind, long birth, int attempt, long detail) {
 
     boolean isAdoption() {
         return kind == Kind.FENCED && detail != 0;
+    }
+
+    boolean isAdoptersCommit() {
+        return kind == Kind.COMMITTED && attempt > Attempt.ADOPTED_BASE;
     }
 
     /** Tells whether no further attempt of the id may pass, whoever sends it. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.ledger;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -69,6 +70,26 @@ class LedgerTest {
 
         ledger.raiseFloors(100, 100);
         assertThat(ledger.voteOn(new AttemptId(id(10), 1))).isEqualTo(new Vote.Expired());
+    }
+
+    @Test
+    void theMinterOfAnIdCannotAcknowledgeTheCommitOfItsAdopter() {
+        for (long birth = 1; birth <= 1_000; birth++) {
+            boolean adopted = birth == 10 || birth == 999;
+            int number = adopted ? Attempt.ADOPTED_BASE + 1 : 1;
+            ledger.recordCommit(new Attempt(id(birth), number, 0, 0, adopted ? 0 : 5_000, List.of()), birth + 20);
+        }
+
+        ledger.raiseFloors(10_000, 0);
+        var restored = new Ledger();
+        ledger.chunks(1000).forEachRemaining(chunk -> restored.load(new ByteReader(chunk)));
+        restored.raiseFloors(20_000, 0);
+        assertThat(LongStream.rangeClosed(1, 1_000).filter(birth -> restored.commitTimeOf(id(birth)) == birth + 20))
+                .containsExactly(10L, 999L);
+
+        restored.raiseFloors(20_000, 10_000);
+        assertThat(restored.commitTimeOf(id(10))).isZero();
+        assertThat(restored.commitTimeOf(id(999))).isZero();
     }
 
     @Test
