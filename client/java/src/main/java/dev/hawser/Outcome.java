@@ -31,8 +31,8 @@ public sealed interface Outcome<T extends @Nullable Object> {
      * @param visibility whether this process's view holds it
      * @param value what the last run of the body returned
      */
-    record Committed<T extends @Nullable Object>(TransactionId id, long time, int attempts, Visibility visibility, T value)
-            implements Outcome<T> {
+    record Committed<T extends @Nullable Object>(
+            TransactionId id, long time, int attempts, Visibility visibility, T value) implements Outcome<T> {
         /** Tells whether this process's view held the commit when it was reported. */
         public boolean inView() {
             return visibility == Visibility.IN_VIEW;

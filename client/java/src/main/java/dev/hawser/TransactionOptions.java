@@ -23,7 +23,8 @@ public final class TransactionOptions {
             @Nullable Duration deadline,
             @Nullable TransactionId id,
             boolean awaitsView,
-            @Nullable LongConsumer durableListener, long afterTime) {
+            @Nullable LongConsumer durableListener,
+            long afterTime) {
         this.label = label;
         this.deadline = deadline;
         this.id = id;

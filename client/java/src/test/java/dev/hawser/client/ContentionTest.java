@@ -1,6 +1,5 @@
 package dev.hawser.client;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ContentionTest extends ClientStory {
@@ -103,7 +103,8 @@ class ContentionTest extends ClientStory {
         assertThat(second.rank()).isEqualTo(7);
         commit(second, 102);
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, Outcome.Visibility.IN_VIEW, "theirs"));
+        assertThat(done(call))
+                .isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, Outcome.Visibility.IN_VIEW, "theirs"));
         assertThat(gateway.takeAll(ToGateway.EndTurn.class)).isEmpty();
     }
 

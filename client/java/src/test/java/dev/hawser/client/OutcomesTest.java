@@ -1,11 +1,10 @@
 package dev.hawser.client;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.concurrent.CompletableFuture;
-import dev.hawser.CommittedNotInViewException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.CommittedNotInViewException;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.ShareNotOpenException;
@@ -25,6 +24,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class OutcomesTest extends ClientStory {
@@ -53,7 +53,8 @@ class OutcomesTest extends ClientStory {
         assertThat(call).isNotDone();
         gateway.send(end(105));
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, Outcome.Visibility.IN_VIEW, "full"));
+        assertThat(done(call))
+                .isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, Outcome.Visibility.IN_VIEW, "full"));
     }
 
     @Test
@@ -62,7 +63,8 @@ class OutcomesTest extends ClientStory {
         gateway.send(new ToProcess.Committed(submitted().id(), 1, 105));
         loop.passMillis(10_000);
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, Outcome.Visibility.OVERDUE, "full"));
+        assertThat(done(call))
+                .isEqualTo(new Outcome.Committed<>(done(call).id(), 105, 1, Outcome.Visibility.OVERDUE, "full"));
         assertThatThrownBy(() -> done(call).orThrow())
                 .hasMessageContaining("has committed")
                 .isInstanceOfSatisfying(CommittedNotInViewException.class, thrown -> {
@@ -116,7 +118,8 @@ class OutcomesTest extends ClientStory {
         var call = rewriteSlot("!");
         Attempt first = submitted();
         deny(first, Denial.Reason.CONFLICT, 7);
-        gateway.send(new ToProcess.TurnGranted(first.id(), gateway.take(ToGateway.AskTurn.class).request(), 7));
+        gateway.send(new ToProcess.TurnGranted(
+                first.id(), gateway.take(ToGateway.AskTurn.class).request(), 7));
         Attempt second = submitted();
 
         // Taken for the second attempt's, these would start a third, or report as failed what then commits.
@@ -339,6 +342,7 @@ class OutcomesTest extends ClientStory {
         gateway.send(entry(YARD, 102, foreign(2), put("slot", "empty")), end(102));
         gateway.send(new ToProcess.Committed(submitted().id(), 1, 102));
 
-        assertThat(done(call)).isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, Outcome.Visibility.IN_VIEW, "free"));
+        assertThat(done(call))
+                .isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, Outcome.Visibility.IN_VIEW, "free"));
     }
 }

@@ -103,7 +103,8 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         }
 
         boolean differsFrom(RawSnapshot later) {
-            return readElsewhere || heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
+            return readElsewhere
+                    || heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
                     || readsByShare.values().stream()
                             .anyMatch(reads ->
                                     differs(reads, copyOf(later, reads.base().name())));

@@ -122,7 +122,9 @@ public final class Connection {
 
     private void moveAtOnce(Session current, String address, String reason) {
         itinerary.turnTo(address);
-        abandon(current, new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + current.address + ", as " + reason + "."));
+        abandon(
+                current,
+                new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + current.address + ", as " + reason + "."));
         // The gateway has not failed, and turns may be waiting, so there is no pause.
         redial.ringBy(loop.nowMicros());
     }

@@ -1,8 +1,8 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.Outcome;
 import dev.hawser.AbortReason;
 import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.client.connection.Connection;

@@ -1,7 +1,5 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.client.view.View;
 import dev.hawser.AbortReason;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
@@ -11,6 +9,8 @@ import dev.hawser.client.connection.Problems;
 import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
+import dev.hawser.client.view.View;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import org.jspecify.annotations.Nullable;
 

@@ -68,7 +68,9 @@ final class ViewWaits {
     List<Call> tokensReachedIn(View view) {
         return awaitingToken.isEmpty()
                 ? List.of()
-                : awaitingToken.stream().filter(call -> hasReachedToken(view, call)).toList();
+                : awaitingToken.stream()
+                        .filter(call -> hasReachedToken(view, call))
+                        .toList();
     }
 
     List<Call> heldBack() {

@@ -1,7 +1,5 @@
 package dev.hawser.testkit.objects;
 
-import java.util.concurrent.ForkJoinPool;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +17,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Which threads run an application's code, and that none of it can hold up a connection. */
@@ -60,7 +60,10 @@ class ThreadsTest extends TwoProcesses {
         BlockingQueue<Long> counts = new LinkedBlockingQueue<>();
         us.liveQuery(
                 ForkJoinPool.commonPool(),
-                now -> IntStream.range(0, 20_000).parallel().filter(i -> numbers.containsKey(now, i)).count(),
+                now -> IntStream.range(0, 20_000)
+                        .parallel()
+                        .filter(i -> numbers.containsKey(now, i))
+                        .count(),
                 counts::add);
 
         for (int count = 0; count < 50; count++) {

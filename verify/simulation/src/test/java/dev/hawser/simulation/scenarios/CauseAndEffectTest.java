@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -10,6 +9,7 @@ import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,8 @@ class CauseAndEffectTest {
         SimulatedClient onlooker = story.connect();
         List<Snapshot> seen = new ArrayList<>();
         onlooker.hawser().watch(Runnable::run, (snapshot, changes) -> seen.add(snapshot));
-        // The effect's group has a queue for one object, and so stamps its batches in the past. The cause's groups are busy
+        // The effect's group has a queue for one object, and so stamps its batches in the past. The cause's groups are
+        // busy
         // with commits across groups, and so propose times that lie ahead.
         new Writers(story, 12).repeat("storm", (writer, tx) -> {
             writer.rewrite(tx, "share1", "hot");
@@ -40,8 +41,13 @@ class CauseAndEffectTest {
         story.passMillis(1_000);
 
         for (int round = 0; round < 50; round++) {
-            long token = commit(first, TransactionOptions.DEFAULT.untilDurable(), causes, first.share("share2").counter("causes"));
-            assertThat(commit(second, TransactionOptions.DEFAULT.after(token), effects)).isGreaterThan(token);
+            long token = commit(
+                    first,
+                    TransactionOptions.DEFAULT.untilDurable(),
+                    causes,
+                    first.share("share2").counter("causes"));
+            assertThat(commit(second, TransactionOptions.DEFAULT.after(token), effects))
+                    .isGreaterThan(token);
         }
 
         assertThat(seen).anyMatch(snapshot -> effects.get(snapshot) > 0);
@@ -65,13 +71,21 @@ class CauseAndEffectTest {
     void aForgedTokenMovesNoClock() {
         long forged = story.cluster.highestClockMicros() + Micros.ofSeconds(600);
 
-        var outcome = story.await(second.hawser().runAsync(TransactionOptions.DEFAULT.after(forged).withDeadline(Duration.ofSeconds(3)), tx -> effects.add(tx, 1)));
+        var outcome = story.await(second.hawser()
+                .runAsync(
+                        TransactionOptions.DEFAULT.after(forged).withDeadline(Duration.ofSeconds(3)),
+                        tx -> effects.add(tx, 1)));
 
-        assertThat(outcome).isInstanceOfSatisfying(Outcome.Refused.class, refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.STALE_VIEW));
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.STALE_VIEW));
         assertThat(story.cluster.highestClockMicros()).isLessThan(forged - Micros.ofSeconds(500));
     }
 
     private long commit(SimulatedClient client, TransactionOptions options, SharedCounter... counters) {
-        return ((Outcome.Committed<?>) story.await(client.hawser().runAsync(options, tx -> List.of(counters).forEach(counter -> counter.add(tx, 1))))).time();
+        return ((Outcome.Committed<?>) story.await(client.hawser()
+                        .runAsync(options, tx -> List.of(counters).forEach(counter -> counter.add(tx, 1)))))
+                .time();
     }
 }

@@ -1,12 +1,12 @@
 package dev.hawser.server.store.ledger;
 
-import java.util.function.LongPredicate;
-import java.util.function.Consumer;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +99,8 @@ final class Block {
             if (isWanted.test(birth)) {
                 Verdict.Kind kind = KINDS[(int) (header % KINDS.length)];
                 int attempt = (int) (header / KINDS.length);
-                found.accept(new Verdict(kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail));
+                found.accept(
+                        new Verdict(kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail));
             }
         }
     }

@@ -4,7 +4,6 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The verdicts on one origin's ids, in the order reached. Births mostly rise, so a new id is ruled out at once. */
