@@ -9,6 +9,7 @@ import dev.hawser.bench.run.Dataset;
 import dev.hawser.bench.run.Part;
 import dev.hawser.bench.run.PartResult;
 import dev.hawser.bench.run.PartSettings;
+import dev.hawser.bench.run.Responders;
 import dev.hawser.launch.DurationConverter;
 import dev.hawser.launch.LocalCluster;
 import java.io.IOException;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         sortOptions = false,
         abbreviateSynopsis = true,
-        subcommands = MergeCommand.class,
+        subcommands = {MergeCommand.class, FloorCommand.class, FollowCommand.class},
         description = {
             "Run a reference workload, check it, and report its speed.",
             "Without --connect it starts a local cluster, and removes it afterwards. It exits with 1 on any violation.",
@@ -118,11 +119,13 @@ public final class BenchCommand implements Callable<Integer> {
         var log = new ProgressLog(out, (int) warmup.toSeconds());
         if (remote.addresses == null) {
             log.onNews("Starting a local cluster");
+            local.suit(plan);
             var heaps = new WarmHeaps(plan, local.processes());
             var settings = new PartSettings(remote.index(), seed, jvms, heaps.forDrivers(jvmOptions));
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(
-                        plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log);
+                                plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log)
+                        .withFloor(Responders.startFor(cluster));
                 return report.publish(List.of(run(part, plan, log)), out);
             }
         }
@@ -133,8 +136,11 @@ public final class BenchCommand implements Callable<Integer> {
             }
         }
         var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
-        PartResult result =
-                run(new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log), plan, log);
+        var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
+        if (remote.floorPort != null) {
+            part.withFloor(Responders.onPort(remote.floorPort));
+        }
+        PartResult result = run(part, plan, log);
         return plan.parts() == 1 && remote.result == null ? report.publish(List.of(result), out) : save(result, log);
     }
 
@@ -175,9 +181,12 @@ public final class BenchCommand implements Callable<Integer> {
         require(remote.parts() == 1 || (!isLocal && remote.run != null), "--part needs --connect and --run");
         require(!remote.loadOnly || !isLocal, "--load-only needs --connect");
         require(
-                isLocal || fault == null || !fault.strikesServers(),
+                isLocal || fault == null || fault.worksAcrossMachines(),
                 "--fault " + fault + " needs a local cluster. With --connect, strike the server on its own machine");
         require(kind == Plan.Kind.PEAK || fault != Plan.Fault.OVERLOAD, "--fault overload needs the open loop of peak");
+        require(
+                kind == Plan.Kind.PEAK || fault != Plan.Fault.LOSE_GROUP,
+                "--fault lose-group needs the shares of peak");
         var plan = new Plan(
                 run,
                 kind,

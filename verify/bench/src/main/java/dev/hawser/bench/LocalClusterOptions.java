@@ -1,5 +1,6 @@
 package dev.hawser.bench;
 
+import dev.hawser.bench.plan.Plan;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -17,8 +19,8 @@ final class LocalClusterOptions {
         SPREAD
     }
 
-    @Option(names = "--servers", paramLabel = "N", description = "Store servers.")
-    private int servers = 3;
+    @Option(names = "--servers", paramLabel = "N", description = "Store servers, or 0 for 3, and 6 to lose a group.")
+    private int servers;
 
     @Option(names = "--gateways", paramLabel = "N", description = "Gateways apart from the stores.")
     private int gateways;
@@ -46,6 +48,15 @@ final class LocalClusterOptions {
             paramLabel = "FOLDER",
             description = "Put the servers' data and logs here, and keep them.")
     private @Nullable Path folder;
+
+    /** Fills in what was left to the plan. On three stores, a group cannot lose its majority unless all do. */
+    void suit(Plan plan) {
+        boolean losesGroup = plan.fault() == Plan.Fault.LOSE_GROUP;
+        if (servers == 0) {
+            servers = losesGroup ? 6 : 3;
+            groups = Objects.requireNonNullElse(groups, 6);
+        }
+    }
 
     int processes() {
         return servers + gateways;

@@ -23,6 +23,13 @@ final class RemoteOptions {
     @Nullable
     Path result;
 
+    @Option(
+            names = "--floor-port",
+            paramLabel = "N",
+            description = "Measure the floor, through the 'bench floor' that has this port on each store's machine.")
+    @Nullable
+    Integer floorPort;
+
     @Option(names = "--load-only", description = "Load the data for later runs, and stop.")
     boolean loadOnly;
 

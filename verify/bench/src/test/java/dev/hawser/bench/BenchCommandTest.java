@@ -8,6 +8,7 @@ import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionOptions;
+import dev.hawser.bench.floor.FloorResponder;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Holdings;
 import dev.hawser.bench.workload.Note;
@@ -17,6 +18,8 @@ import dev.hawser.launch.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +86,11 @@ class BenchCommandTest {
 
     @Test
     void partsMeetThroughTheClusterAndAreMerged() throws IOException {
-        String run = "storm" + TINY + " --connect " + cluster.addresses() + " --run parts";
+        var responder = new FloorResponder(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), folder);
+        CompletableFuture.runAsync(responder::serve, Waits.thread("floor"));
+        String where = " --connect " + cluster.addresses() + " --run parts";
+        var following = CompletableFuture.supplyAsync(() -> bench("follow" + where), Waits.thread("follow"));
+        String run = "storm" + TINY + where + " --floor-port " + responder.port();
         var first = CompletableFuture.supplyAsync(() -> bench(run + " --part 0/2 --result " + folder.resolve("0")));
         assertThat(bench(run + " --part 1/2 --jvms 2 --result " + folder.resolve("1")))
                 .as(printed.toString())
@@ -95,6 +102,11 @@ class BenchCommandTest {
                 .isZero();
         assertThat(report().get("processesPerJvm").asInt()).isEqualTo(1);
         assertThat(report().get("visibleSamples").asInt()).isPositive();
+        assertThat(report().at("/floor/fourHopMeanMs").asDouble()).isPositive();
+        assertThat(report().at("/floor/idle/queuedP99Ms").asDouble()).isPositive();
+        assertThat(following.join()).isZero();
+        assertThat(printed.toString()).containsSubsequence("measuring", "measured", "drained", "finished");
+        responder.close();
     }
 
     @Test

@@ -15,6 +15,8 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out operators' commands. docs/operations.md lists them. */
@@ -55,6 +57,7 @@ public final class Admin {
                 survey.gather(
                         directory.layout(),
                         answer.after(replies -> answer.accept(new StatusDigest(directory, replies).status())));
+            case "locate" -> answer.accept(groupsOfShares(directory, Objects.toString(order.prefix(), "")));
             case "drain" ->
                 submit(new Command.SetStanding(server, Standing.DRAINING), "server " + server + " is draining", answer);
             case "undrain" ->
@@ -72,6 +75,12 @@ public final class Admin {
             case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", answer);
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }
+    }
+
+    private static Map<String, Integer> groupsOfShares(Directory directory, String prefix) {
+        Map<String, Integer> groups = new TreeMap<>();
+        directory.shares().withPrefix(prefix).forEach(share -> groups.put(share.name(), share.group()));
+        return groups;
     }
 
     /** A new group starts only once all its founders are up, and until it has, no id can be resolved. */

@@ -8,24 +8,31 @@ import org.jspecify.annotations.Nullable;
  * @param group a group's number, or null for every group that has no leader
  * @param groups how many groups there should be
  * @param backup the number that names a backup, and {@code time} is the time of its cut
+ * @param prefix what the names of some shares start with, or null for all
  */
-public record Order(int server, @Nullable Integer group, int groups, long backup, long time) {
+public record Order(
+        int server,
+        @Nullable Integer group,
+        int groups,
+        long backup,
+        long time,
+        @Nullable String prefix) {
     public static Order forServer(int server) {
-        return new Order(server, null, 0, 0, 0);
+        return new Order(server, null, 0, 0, 0, null);
     }
 
     public static Order forGroup(@Nullable Integer group) {
-        return new Order(0, group, 0, 0, 0);
+        return new Order(0, group, 0, 0, 0, null);
     }
 
     public static Order forGroups(int groups) {
-        return new Order(0, null, groups, 0, 0);
+        return new Order(0, null, groups, 0, 0, null);
     }
 
     public static Order forBackup(long backup, long time) {
-        return new Order(0, null, 0, backup, time);
+        return new Order(0, null, 0, backup, time, null);
     }
 
-    /** The result of every command but {@code status}. */
+    /** The result of every command but {@code status} and {@code locate}. */
     public record Done(String message) {}
 }

@@ -54,6 +54,7 @@ final class Driver {
             case REPORT_PROGRESS -> answer = Objects.requireNonNull(sender).progress();
             case CHANGE_RATE -> pacer.changeRate(assignment.plan().rate() * step.factor());
             case END_EARLY -> Objects.requireNonNull(timetable).endAt(step.nanos());
+            case WATCH_FAULT -> Objects.requireNonNull(sender).watch(Objects.requireNonNull(step.watch()));
             case CUT_CONSOLES -> Objects.requireNonNull(relay).cutAll();
             case CATCH_UP -> answer = catchUp(step.nanos());
             case DRAIN -> {
@@ -70,8 +71,10 @@ final class Driver {
         HawserBuilder direct = access.builder();
         HawserBuilder forConsoles = direct;
         if (assignment.plan().fault() == Plan.Fault.RECONNECT) {
-            relay = new Relay(access.addresses());
-            forConsoles = access.through(relay.addresses()).builder().onlyGivenAddresses();
+            relay = new Relay();
+            forConsoles = access.through(relay.listenForAll(access.addresses()))
+                    .builder()
+                    .onlyGivenAddresses();
         }
         List<String> names = workload.shares();
         for (int number : assignment.processes()) {
@@ -92,7 +95,7 @@ final class Driver {
     private void start(Timetable timetable) {
         this.timetable = timetable;
         var sightings = new Sightings(board, workload);
-        sender = new Sender(timetable, workload.isOpenLoop(), measurements, sightings);
+        sender = new Sender(timetable, workload, measurements, sightings);
         if (assignment.idle()) {
             return;
         }

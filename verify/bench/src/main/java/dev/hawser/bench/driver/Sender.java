@@ -1,5 +1,6 @@
 package dev.hawser.bench.driver;
 
+import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.Transaction;
@@ -8,11 +9,13 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.bench.measure.Bucket;
 import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.Gaps;
+import dev.hawser.bench.measure.HotCall;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.measure.Sightings;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Job;
+import dev.hawser.bench.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +32,7 @@ final class Sender {
     private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
     private final Timetable timetable;
-    private final boolean openLoop;
+    private final Workload workload;
     private final Measurements measurements;
     private final Sightings sightings;
     private final Gaps commitGaps;
@@ -38,10 +41,11 @@ final class Sender {
     private final LongAdder started = new LongAdder();
     private final LongAdder confirmed = new LongAdder();
     private final LongAdder unfinished = new LongAdder();
+    private volatile FaultWatch watch = FaultWatch.NONE;
 
-    Sender(Timetable timetable, boolean openLoop, Measurements measurements, Sightings sightings) {
+    Sender(Timetable timetable, Workload workload, Measurements measurements, Sightings sightings) {
         this.timetable = timetable;
-        this.openLoop = openLoop;
+        this.workload = workload;
         this.measurements = measurements;
         this.sightings = sightings;
         this.commitGaps = new Gaps(timetable);
@@ -55,6 +59,10 @@ final class Sender {
             commitGaps.excuseUntil(startNanos);
         }
         new Flight(actor, job, startNanos, whenSettled).start();
+    }
+
+    void watch(FaultWatch calls) {
+        watch = calls;
     }
 
     Progress progress() {
@@ -79,6 +87,8 @@ final class Sender {
         private volatile int attempts;
         private volatile long lastAttemptNanos;
         private volatile long durableNanos;
+        private volatile long outcomeNanos;
+        private boolean metDoubt;
 
         Flight(Actor actor, Job job, long startNanos, Consumer<Boolean> whenSettled) {
             this.actor = actor;
@@ -100,6 +110,8 @@ final class Sender {
 
         private void onOutcome(@Nullable Outcome<?> outcome, @Nullable Throwable failure) {
             long nowNanos = System.nanoTime();
+            outcomeNanos = nowNanos;
+            metDoubt = outcome instanceof Outcome.Aborted<?> aborted && aborted.reason() == AbortReason.IN_DOUBT;
             actor.inFlight.decrementAndGet();
             if (outcome instanceof Outcome.Committed<?> commit && commit.inView()) {
                 actor.order()
@@ -127,6 +139,9 @@ final class Sender {
             if (timetable.measures(nowNanos)) {
                 ofClass.commits.incrementAndGet();
                 actor.commits.incrementAndGet();
+            }
+            if (watch.covers(job, nowNanos)) {
+                measurements.duringFault(job.kind()).commits.incrementAndGet();
             }
             List<Bucket> buckets = recordEnd(nowNanos);
             buckets.forEach(bucket -> bucket.confirm.recordNanos(nowNanos - startNanos));
@@ -166,12 +181,17 @@ final class Sender {
             Bucket ofClass = measurements.ofClass(job.kind());
             ofClass.attempts.addAndGet(attempts);
             longestWaitNanos.accumulateAndGet(nowNanos - startNanos, Math::max);
+            if (watch.covers(job, startNanos) && !metDoubt) {
+                Bucket duringFault = measurements.duringFault(job.kind());
+                duringFault.attempts.addAndGet(attempts);
+                return List.of(secondOf(startNanos), ofClass, duringFault);
+            }
             return List.of(secondOf(startNanos), ofClass);
         }
 
         /** In a closed loop, a writer that has been starving since the warm-up must not escape the figures. */
         private boolean isMeasured(long nowNanos) {
-            return openLoop ? timetable.measures(startNanos) : nowNanos >= timetable.measureNanos();
+            return workload.isOpenLoop() ? timetable.measures(startNanos) : nowNanos >= timetable.measureNanos();
         }
 
         private Bucket secondOf(long nanos) {
@@ -195,6 +215,10 @@ final class Sender {
         private void settle(boolean applied) {
             if (applied) {
                 measurements.evidence.onApplied(job.amount());
+            }
+            long waitedUntilNanos = applied ? lastAttemptNanos : outcomeNanos;
+            if (workload.wantsHotObject(job) && timetable.measures(waitedUntilNanos)) {
+                measurements.hotCalls.add(new HotCall(startNanos, waitedUntilNanos, applied));
             }
             whenSettled.accept(applied);
             unsettled.decrementAndGet();

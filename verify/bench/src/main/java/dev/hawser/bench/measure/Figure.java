@@ -8,6 +8,7 @@ public enum Figure {
     SERVER_CORES(Merge.SUM),
     SERVER_START_BYTES(Merge.SUM),
     SERVER_END_BYTES(Merge.SUM),
+    HOT_LEADER(Merge.MAX),
     MAX_WAIT_MILLIS(Merge.MAX),
     COMMIT_STALL_MILLIS(Merge.MAX),
     VIEW_STALL_MILLIS(Merge.MAX),
@@ -18,6 +19,8 @@ public enum Figure {
     FAULT_END_SECONDS(Merge.MAX),
     /** When the system is expected to start recovering, which for some faults is before they end. */
     RECOVERY_FROM_SECONDS(Merge.MAX),
+    /** For how long the calls during a fault were counted apart. */
+    WATCHED_SECONDS(Merge.MAX),
     CURRENT_AGAIN_MILLIS(Merge.MAX),
     CAPACITY_PER_SECOND(Merge.SUM),
     OFFERED_PER_SECOND(Merge.SUM),

@@ -46,6 +46,11 @@ public final class Latencies {
         return micros.getTotalCount();
     }
 
+    /** Returns the mean, to within 1%. */
+    public synchronized double meanMillis() {
+        return micros.getMaxValue() >= NEVER_MICROS ? Double.POSITIVE_INFINITY : micros.getMean() / 1e3;
+    }
+
     /** Returns a percentile, rounded up by at most 1%. */
     public synchronized double millisAt(double percentile) {
         long value = micros.getValueAtPercentile(percentile);

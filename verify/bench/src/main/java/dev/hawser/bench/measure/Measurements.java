@@ -2,6 +2,9 @@ package dev.hawser.bench.measure;
 
 import dev.hawser.bench.check.Evidence;
 import dev.hawser.bench.check.Violations;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,6 +17,12 @@ public final class Measurements {
     public final Map<Figure, Double> figures = new ConcurrentHashMap<>();
     public final Map<String, Long> unfinishedByReason = new ConcurrentHashMap<>();
     public final Map<Integer, Long> commitsByProcess = new ConcurrentHashMap<>();
+    /** The classes again, but only the calls that were started while a fault lasted, and that it should not harm. */
+    public final Map<String, Bucket> duringFault = new ConcurrentHashMap<>();
+
+    public final List<HotCall> hotCalls = Collections.synchronizedList(new ArrayList<>());
+    public final List<FloorSample> floor = Collections.synchronizedList(new ArrayList<>());
+    public final List<FloorSample> idleFloor = Collections.synchronizedList(new ArrayList<>());
     public final Latencies generatorLateness = new Latencies();
     public final Latencies consoleOpen = new Latencies();
     public final Latencies windowShift = new Latencies();
@@ -22,6 +31,10 @@ public final class Measurements {
 
     public Bucket ofClass(String kind) {
         return classes.computeIfAbsent(kind, unused -> new Bucket());
+    }
+
+    public Bucket duringFault(String kind) {
+        return duringFault.computeIfAbsent(kind, unused -> new Bucket());
     }
 
     public Bucket ofSecond(int second) {
@@ -42,6 +55,10 @@ public final class Measurements {
     public void add(Measurements other) {
         other.classes.forEach((kind, bucket) -> ofClass(kind).add(bucket));
         other.seconds.forEach((second, bucket) -> ofSecond(second).add(bucket));
+        other.duringFault.forEach((kind, bucket) -> duringFault(kind).add(bucket));
+        hotCalls.addAll(other.hotCalls);
+        floor.addAll(other.floor);
+        idleFloor.addAll(other.idleFloor);
         other.figures.forEach(this::note);
         other.unfinishedByReason.forEach((reason, count) -> unfinishedByReason.merge(reason, count, Long::sum));
         commitsByProcess.putAll(other.commitsByProcess);

@@ -51,14 +51,22 @@ public record Plan(
         RESTART_SERVERS,
         PAUSE_CONSOLES,
         RECONNECT,
-        OVERLOAD;
+        OVERLOAD,
+        SLOW_SERVER,
+        LOSE_GROUP,
+        RESTART_ALL;
 
         public boolean strikesServers() {
-            return this == FREEZE_SERVER || endsServers();
+            return this == FREEZE_SERVER || this == SLOW_SERVER || this == LOSE_GROUP || endsServers();
+        }
+
+        /** Those that strike servers do so with the help of {@code hawser bench follow} on the servers' machines. */
+        public boolean worksAcrossMachines() {
+            return this != FREEZE_SERVER && this != KILL_SERVER && this != RESTART_SERVERS;
         }
 
         public boolean endsServers() {
-            return this == KILL_SERVER || this == RESTART_SERVERS;
+            return this == KILL_SERVER || this == RESTART_SERVERS || this == RESTART_ALL;
         }
 
         @Override

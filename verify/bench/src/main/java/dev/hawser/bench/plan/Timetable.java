@@ -21,6 +21,11 @@ public final class Timetable {
         return new Timetable(startNanos, measureNanos, measureNanos + plan.durationSeconds() * SECOND_NANOS);
     }
 
+    /** Leaves a second for every driver to hear of the start before it. */
+    public static Timetable startingSoon(Plan plan) {
+        return of(plan, System.nanoTime() + SECOND_NANOS);
+    }
+
     public long startNanos() {
         return startNanos;
     }

@@ -1,26 +1,39 @@
 package dev.hawser.bench.report;
 
 import java.util.Arrays;
+import java.util.List;
 
-/** Finds when latency was normal again after a fault. */
+/** Finds when service was normal again after a fault. */
 final class Recovery {
-    private static final double TARGET_MILLIS = 100;
     private static final int STEADY_SECONDS = 3;
+
+    /** What became of the calls that were started in one second. */
+    record Second(double p99Millis, long failed) {}
 
     private Recovery() {}
 
     /**
-     * Returns the time from a moment until the first of three normal seconds in a row. A second is normal if its p99 is
-     * on target, or at most twice the median of those before the fault.
+     * Returns the time from one moment until service was normal. From then on no new call fails, and for three seconds
+     * in a row the p99 is within twice the calm one, which is the median of the seconds before the fault.
      */
-    static double seconds(double[] p99Millis, double faultSecond, double fromSecond) {
-        double[] before = Arrays.copyOf(p99Millis, Math.min(p99Millis.length, Math.max(1, (int) faultSecond)));
+    static double seconds(List<Second> seconds, double faultSecond, double fromSecond) {
+        double[] before = seconds.stream()
+                .limit(Math.max(1, (int) faultSecond))
+                .mapToDouble(Second::p99Millis)
+                .toArray();
         Arrays.sort(before);
-        double median = before[before.length / 2];
-        double normal = Double.isFinite(median) ? Math.max(TARGET_MILLIS, 2 * median) : TARGET_MILLIS;
+        double normalMillis = 2 * before[before.length / 2];
+
+        int first = (int) Math.min(fromSecond, seconds.size());
+        for (int second = first; second < seconds.size(); second++) {
+            if (seconds.get(second).failed > 0) {
+                first = second + 1;
+            }
+        }
         int streak = 0;
-        for (int second = (int) fromSecond; second < p99Millis.length; second++) {
-            streak = p99Millis[second] <= normal ? streak + 1 : 0;
+        for (int second = first; second < seconds.size(); second++) {
+            double p99Millis = seconds.get(second).p99Millis;
+            streak = Double.isFinite(p99Millis) && p99Millis <= normalMillis ? streak + 1 : 0;
             if (streak == STEADY_SECONDS) {
                 return Math.max(0, second + 1 - STEADY_SECONDS - fromSecond);
             }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.bench.measure.Bucket;
 import dev.hawser.bench.measure.Figure;
+import dev.hawser.bench.measure.FloorSample;
 import dev.hawser.bench.measure.Latencies;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Plan;
@@ -14,6 +15,7 @@ import dev.hawser.bench.run.PartResult;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -55,6 +57,7 @@ public final class Report {
         putSpread("open", measurements.consoleOpen);
         putSpread("shift", measurements.windowShift);
         putClasses();
+        putHandoffs();
         putFault();
         putTimeline();
     }
@@ -126,10 +129,13 @@ public final class Report {
                     json.put("worstClass", worst.getKey());
                     putPercentile(json, "worstVisibleP99Ms", worst.getValue().visible, 99);
                 });
-        ObjectNode all = json.putObject("classes");
-        classes.forEach((kind, bucket) -> {
+        putClasses(json.putObject("classes"), classes, plan.durationSeconds());
+    }
+
+    private static void putClasses(ObjectNode all, Map<String, Bucket> classes, double seconds) {
+        new TreeMap<>(classes).forEach((kind, bucket) -> {
             ObjectNode one = all.putObject(kind);
-            one.set("perSecond", number((double) bucket.commits.get() / plan.durationSeconds()));
+            one.set("perSecond", number((double) bucket.commits.get() / seconds));
             one.put("unfinished", bucket.unfinished.get());
             putTimes(one, bucket);
         });
@@ -150,6 +156,7 @@ public final class Report {
         putPercentile(node, "confirmMaxMs", bucket.confirm, 100);
         putPercentile(node, "visibleP50Ms", bucket.visible, 50);
         putPercentile(node, "visibleP99Ms", bucket.visible, 99);
+        putPercentile(node, "visibleP999Ms", bucket.visible, 99.9);
         node.put("visibleSamples", bucket.visible.count());
     }
 
@@ -164,13 +171,53 @@ public final class Report {
                     "goodput",
                     number(figure(Figure.GOODPUT_PER_SECOND) / Math.max(1, figure(Figure.CAPACITY_PER_SECOND))));
         }
-        double[] p99s = IntStream.range(0, plan.durationSeconds())
+        if (!measurements.duringFault.isEmpty()) {
+            putClasses(json.putObject("duringFault"), measurements.duringFault, figure(Figure.WATCHED_SECONDS));
+        }
+        putRecovery();
+    }
+
+    private void putRecovery() {
+        List<Recovery.Second> seconds = IntStream.range(0, plan.durationSeconds())
                 .mapToObj(measurements::ofSecond)
-                .mapToDouble(second -> Math.max(second.confirm.millisAt(99), second.visible.millisAt(99)))
-                .toArray();
-        double seconds =
-                Recovery.seconds(p99s, figure(Figure.FAULT_START_SECONDS), figure(Figure.RECOVERY_FROM_SECONDS));
-        json.set("recoveryMs", number(seconds * 1e3));
+                .map(second -> new Recovery.Second(
+                        Math.max(second.confirm.millisAt(99), second.visible.millisAt(99)), second.unfinished.get()))
+                .toList();
+        double fromSecond = figure(Figure.RECOVERY_FROM_SECONDS);
+        double millis = 1e3 * Recovery.seconds(seconds, figure(Figure.FAULT_START_SECONDS), fromSecond);
+        if (measurements.figures.containsKey(Figure.CURRENT_AGAIN_MILLIS)) {
+            // No view may be left behind either. They are timed from the end of the fault.
+            double endMillis = 1e3 * (figure(Figure.FAULT_END_SECONDS) - fromSecond);
+            millis = Math.max(millis, endMillis + figure(Figure.CURRENT_AGAIN_MILLIS));
+        }
+        json.set("recoveryFromSecond", number(fromSecond));
+        json.set("recoveryMs", number(millis));
+    }
+
+    private void putHandoffs() {
+        Latencies handoffs = Handoffs.whileSomebodyWaits(measurements.hotCalls);
+        if (handoffs.count() > 0) {
+            json.set("handoffMs", number(handoffs.meanMillis()));
+            json.put("handoffs", handoffs.count());
+            putSpread("handoff", handoffs);
+        }
+        if (!measurements.floor.isEmpty()) {
+            ObjectNode floor = json.putObject("floor").put("leader", (int) figure(Figure.HOT_LEADER));
+            putFloor(floor, measurements.floor);
+            if (!measurements.idleFloor.isEmpty()) {
+                putFloor(floor.putObject("idle"), measurements.idleFloor);
+            }
+        }
+    }
+
+    private static void putFloor(ObjectNode node, List<FloorSample> samples) {
+        var fourHops = new Latencies();
+        samples.forEach(sample -> fourHops.recordNanos(sample.tookNanos()));
+        node.set("fourHopMeanMs", number(fourHops.meanMillis()));
+        putPercentile(node, "fourHopP50Ms", fourHops, 50);
+        putPercentile(node, "fourHopP99Ms", fourHops, 99);
+        putPercentile(node, "queuedP99Ms", Handoffs.queuedAtTheFloor(samples), 99);
+        node.put("samples", samples.size());
     }
 
     private void putTimeline() {

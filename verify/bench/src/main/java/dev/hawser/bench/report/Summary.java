@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /** Puts a report into words. The headline comes last, where a glance at the terminal finds it. */
 public final class Summary {
-    private static final Pattern KEY = Pattern.compile("\\{(\\w+)}");
-    private static final String ROW = "%-11s%10s%10s%10s%10s%10s%10s%10s%10s%12s%n";
+    private static final Pattern KEY = Pattern.compile("\\{([\\w/]+)}");
+    private static final String ROW = "%-11s%10s%10s%10s%10s%10s%10s%10s%10s%10s%12s%n";
     private static final List<String> COLUMNS = List.of(
             "perSecond",
             "attemptsPerCommit",
@@ -22,6 +22,7 @@ public final class Summary {
             "confirmP999Ms",
             "visibleP50Ms",
             "visibleP99Ms",
+            "visibleP999Ms",
             "unfinished");
 
     /** Each line is left out of a report that lacks one of its keys. */
@@ -32,9 +33,12 @@ public final class Summary {
             "Opening    a process's shares at the start: p50 {openP50Ms} ms, p99 {openP99Ms} ms",
             "           one more share under load: p50 {shiftP50Ms} ms, p99 {shiftP99Ms} ms",
             "Waits      longest {maxWaitMs} ms; longest stall {longestStallMs} ms",
+            "Handoff    {handoffMs} ms on average while somebody waits: p50 {handoffP50Ms} ms, p99 {handoffP99Ms} ms",
+            "Floor      four hops {floor/fourHopMeanMs} ms on average; queued at 100 a second, p99 {floor/queuedP99Ms} ms",
+            "           idle: {floor/idle/fourHopMeanMs} ms and {floor/idle/queuedP99Ms} ms",
             "Fairness   Jain's index {jain}",
-            "Fault      {fault} from {faultStartSecond} s to {faultEndSecond} s; latency normal after {recoveryMs} ms",
-            "           consoles current again after {currentAgainMs} ms",
+            "Fault      {fault} from {faultStartSecond} s to {faultEndSecond} s; normal {recoveryMs} ms after {recoveryFromSecond} s",
+            "           views current again after {currentAgainMs} ms",
             "           carried {capacityPerSecond}/s; offered {offeredPerSecond}/s, confirmed {goodputPerSecond}/s",
             "Checked    {sampledViews} sampled views",
             "           {resolvedUnknowns} unknown outcomes, all resolved",
@@ -59,6 +63,10 @@ public final class Summary {
     public void print(PrintWriter out) {
         out.println();
         printClasses(out);
+        if (json.has("duringFault")) {
+            out.printf("%nWhile the fault lasted, the calls that it should not harm:%n");
+            printRows(out, json.path("duringFault"));
+        }
         out.println();
         DETAILS.forEach(template -> fill(template).ifPresent(out::println));
         json.path("unfinishedByReason")
@@ -74,7 +82,7 @@ public final class Summary {
     }
 
     public void printClasses(PrintWriter out) {
-        out.printf(ROW, "", "", "attempts", "durable", "confirmed", "", "", "visible", "", "");
+        out.printf(ROW, "", "", "attempts", "durable", "confirmed", "", "", "visible", "", "", "");
         out.printf(
                 ROW,
                 "class",
@@ -86,8 +94,13 @@ public final class Summary {
                 "p99.9",
                 "p50 ms",
                 "p99",
+                "p99.9",
                 "unfinished");
-        json.path("classes").properties().forEach(one -> {
+        printRows(out, json.path("classes"));
+    }
+
+    private static void printRows(PrintWriter out, JsonNode classes) {
+        classes.properties().forEach(one -> {
             Stream<String> cells =
                     COLUMNS.stream().map(key -> text(one.getValue().path(key)));
             out.printf(ROW, Stream.concat(Stream.of(one.getKey()), cells).toArray());
@@ -100,10 +113,12 @@ public final class Summary {
 
     /** Replaces each {@code {key}} with its figure, and gives nothing if one is missing. */
     public Optional<String> fill(String template) {
-        boolean complete = KEY.matcher(template).results().allMatch(key -> json.has(key.group(1)));
+        boolean complete = KEY.matcher(template)
+                .results()
+                .allMatch(key -> !json.at("/" + key.group(1)).isMissingNode());
         return complete
                 ? Optional.of(KEY.matcher(template)
-                        .replaceAll(key -> Matcher.quoteReplacement(text(json.path(key.group(1))))))
+                        .replaceAll(key -> Matcher.quoteReplacement(text(json.at("/" + key.group(1))))))
                 : Optional.empty();
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.bench.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
+import dev.hawser.HawserException;
 import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.launch.ServerProcess;
@@ -30,8 +31,21 @@ record LocalServers(List<ServerProcess> all, Hawser hawser) {
 
     /** Gives the cluster time to spread its leaders again, after loading and counting have disturbed it. */
     void awaitSettled() {
-        if (!all.isEmpty()) {
-            Waits.until(() -> status().path("settled").asBoolean(), SETTLE_LIMIT);
+        Waits.until(() -> status().path("settled").asBoolean(), SETTLE_LIMIT);
+    }
+
+    /** Returns those of these servers that are the run's own. */
+    List<ServerProcess> withIds(List<Integer> ids) {
+        return all.stream().filter(server -> ids.contains(server.id())).toList();
+    }
+
+    boolean everyGroupHasALeader() {
+        try {
+            return status().path("groups")
+                    .valueStream()
+                    .allMatch(group -> group.path("leader").asInt() != 0);
+        } catch (HawserException noAnswer) {
+            return false;
         }
     }
 

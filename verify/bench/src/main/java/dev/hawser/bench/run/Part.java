@@ -10,6 +10,7 @@ import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
+import dev.hawser.bench.run.Meeting.Stage;
 import dev.hawser.bench.workload.Workload;
 import dev.hawser.launch.ServerProcess;
 import java.time.Duration;
@@ -17,18 +18,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Conducts one part of a run. Part 0 also loads and audits the data. */
 public final class Part {
-    /** Leaves time for every driver to hear of the start before it. */
-    private static final long LEAD_NANOS = Timetable.SECOND_NANOS;
-
     private final Plan plan;
     private final PartSettings settings;
     private final Access access;
     private final List<ServerProcess> servers;
     private final Audience audience;
     private final Measurements measurements = new Measurements();
+    private @Nullable Responders responders;
     private volatile boolean endWanted;
     private volatile int durationSeconds;
 
@@ -47,59 +47,104 @@ public final class Part {
         endWanted = true;
     }
 
+    /** Has the run measure the floor too, if its workload has a hot share. That needs the admin right. */
+    public Part withFloor(Responders beside) {
+        responders = beside;
+        return this;
+    }
+
     public PartResult run() {
         ViewBoard.fileOf(plan.run()).toFile().deleteOnExit();
         try (Hawser hawser = Dataset.connect(access)) {
-            if (plan.parts() == 1) {
-                conduct(hawser, stage -> {});
-            } else {
+            if (servers.isEmpty() && (plan.parts() > 1 || responders != null)) {
                 conductAmongOthers(hawser);
+            } else {
+                conduct(hawser, stage -> {});
             }
         }
         return new PartResult(plan.lasting(durationSeconds), settings.index(), settings.seed(), measurements);
     }
 
     private void conductAmongOthers(Hawser hawser) {
-        var meeting = new Meeting(hawser, plan, settings.index());
+        var meeting = new Meeting(hawser, plan.run());
         try {
-            conduct(hawser, meeting::reach);
+            conduct(hawser, meeting.attendedBy(plan, settings.index()));
         } catch (RuntimeException failure) {
-            meeting.abandon(String.valueOf(failure.getMessage()));
+            meeting.abandon(settings.index(), String.valueOf(failure.getMessage()));
             throw failure;
         }
     }
 
-    private void conduct(Hawser hawser, Consumer<String> meet) {
+    private void conduct(Hawser hawser, Consumer<Stage> meet) {
         var dataset = new Dataset(hawser, plan.workload());
         var local = new LocalServers(servers, hawser);
-        boolean isFirst = settings.index() == 0;
-        long tallyBefore = isFirst ? prepare(dataset) : 0;
-        meet.accept("loaded");
-        try (var drivers = new Drivers(plan, access, settings)) {
+        long tallyBefore = isFirst() ? prepare(dataset) : 0;
+        meet.accept(Stage.LOADED);
+
+        Plan.Fault fault = plan.fault();
+        ServerFault serverFault = fault != null && fault.strikesServers() && fault.worksAcrossMachines()
+                ? new ServerFault(fault, Placement.of(hawser, plan.workload()), local)
+                : null;
+        try (var drivers = new Drivers(plan, access, settings);
+                Floor floor = connectFloor(hawser)) {
             audience.onNews("Starting " + plan.processesOf(settings.index()).size() + " clients in " + drivers.count()
                     + " JVMs, each client with its own connection and live copy");
             drivers.take(Step.of(Step.Kind.OPEN));
             noteServerMemory(local, Figure.SERVER_START_BYTES);
-            local.awaitSettled();
-            meet.accept("ready");
+            if (isFirst() && (!servers.isEmpty() || floor != null)) {
+                local.awaitSettled();
+            }
+            meet.accept(Stage.READY);
+            Optional.ofNullable(floor).ifPresent(Floor::measureIdle);
+            meet.accept(Stage.STARTING);
 
-            Timetable timetable = Timetable.of(plan, System.nanoTime() + LEAD_NANOS);
+            Timetable timetable = Timetable.startingSoon(plan);
             drivers.take(Step.at(Step.Kind.START, timetable.startNanos()));
-            var faults = new Faults(timetable, drivers, local, measurements, audience);
             AtOnce.run(
                     () -> reportSeconds(timetable, drivers),
                     () -> noteCores(timetable, drivers, local),
-                    () -> Optional.ofNullable(plan.fault()).ifPresent(faults::cause));
+                    () -> Optional.ofNullable(floor).ifPresent(present -> present.measureDuring(timetable)),
+                    () -> {
+                        if (serverFault != null) {
+                            serverFault.cause(timetable, drivers, measurements, audience, isFirst());
+                        } else if (fault != null) {
+                            new Faults(timetable, drivers, local, measurements, audience).cause(fault);
+                        }
+                    });
             drivers.take(Step.of(Step.Kind.DRAIN));
-            meet.accept("drained");
+            meet.accept(Stage.DRAINED);
 
             audience.onNews("Comparing every copy, and auditing the data");
             drivers.take(Step.of(Step.Kind.FINISH), Measurements.class).forEach(measurements::add);
             noteServerMemory(local, Figure.SERVER_END_BYTES);
+            if (floor != null) {
+                floor.alignHotCalls();
+            } else if (plan.parts() > 1) {
+                // Without a clock that all parts can read, their calls cannot be put in order.
+                measurements.hotCalls.clear();
+            }
         }
-        if (isFirst) {
+        if (isFirst()) {
             measurements.evidence.onAudited(dataset.audit(measurements) - tallyBefore);
         }
+        meet.accept(Stage.FINISHED);
+    }
+
+    private boolean isFirst() {
+        return settings.index() == 0;
+    }
+
+    private @Nullable Floor connectFloor(Hawser hawser) {
+        Responders known = responders;
+        if (known == null || plan.workload().hotShare().isEmpty()) {
+            return null;
+        }
+        Placement placement = Placement.of(hawser, plan.workload());
+        measurements.note(Figure.HOT_LEADER, placement.hotReplicas().get(0));
+        List<String> route = placement.hotReplicas().stream()
+                .map(store -> known.beside(store, placement.addresses().getOrDefault(store, "")))
+                .toList();
+        return new Floor(route, plan.parts(), measurements);
     }
 
     /** Returns the sum of the tallies before the run. */

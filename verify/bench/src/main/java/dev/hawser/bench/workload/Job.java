@@ -1,6 +1,7 @@
 package dev.hawser.bench.workload;
 
 import dev.hawser.Transaction;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -12,11 +13,19 @@ import java.util.random.RandomGenerator;
  * if each counted 1.
  *
  * @param kind the transaction class under which it is reported
- * @param share a share that it writes, on whose watchers its visibility is timed
+ * @param shares those that it is known to write. Its visibility is timed on the watchers of the first.
  * @param amount what it adds to the sum of all tallies
  */
-public record Job(String kind, int share, long amount, Consumer<Transaction> body) {
+public record Job(String kind, List<Integer> shares, long amount, Consumer<Transaction> body) {
     private static final int MAX_AMOUNT = 1 << 20;
+
+    public Job(String kind, int share, long amount, Consumer<Transaction> body) {
+        this(kind, List.of(share), amount, body);
+    }
+
+    public int share() {
+        return shares.get(0);
+    }
 
     public static long randomAmount(RandomGenerator random) {
         return random.nextInt(1, MAX_AMOUNT);

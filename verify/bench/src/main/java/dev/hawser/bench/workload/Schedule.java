@@ -7,6 +7,7 @@ import dev.hawser.Transaction;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -48,6 +49,11 @@ public record Schedule(String run, int processes) implements Workload {
     @Override
     public List<Integer> sharesOf(int process) {
         return List.of(0);
+    }
+
+    @Override
+    public OptionalInt hotShare() {
+        return OptionalInt.of(0);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hawser.bench.workload;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Every process reads one object, changes it in the client and writes it back, as fast as it can. */
@@ -27,6 +28,11 @@ public record Storm(String run, int processes) implements Workload {
     @Override
     public List<Integer> sharesOf(int process) {
         return List.of(0);
+    }
+
+    @Override
+    public OptionalInt hotShare() {
+        return OptionalInt.of(0);
     }
 
     @Override

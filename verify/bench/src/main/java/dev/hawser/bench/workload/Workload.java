@@ -2,6 +2,7 @@ package dev.hawser.bench.workload;
 
 import dev.hawser.Transaction;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** A reference workload. Shares and processes are numbered from 0, and every machine derives the same layout. */
 public interface Workload {
@@ -17,6 +18,16 @@ public interface Workload {
     /** Returns how many containers all shares hold together. */
     default int containers() {
         return 0;
+    }
+
+    /** Returns the share that writers contend for, if there is one. */
+    default OptionalInt hotShare() {
+        return OptionalInt.empty();
+    }
+
+    /** Returns whether a job is of the class that rewrites an open loop's one hot object. */
+    default boolean wantsHotObject(Job job) {
+        return false;
     }
 
     int processes();

@@ -2,22 +2,27 @@ package dev.hawser.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hawser.bench.measure.Bucket;
+import dev.hawser.bench.measure.FloorSample;
+import dev.hawser.bench.measure.HotCall;
 import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.run.PartResult;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReportTest {
-    private static final Plan PLAN = new Plan("test", Plan.Kind.STORM, 1, 2, 1, 0, 10, null, 2);
+    private static final long MILLI = 1_000_000;
 
     @Test
     void partsMergeThroughTheirFiles() throws IOException {
@@ -55,15 +60,65 @@ class ReportTest {
     }
 
     @Test
-    void recoveryEndsWithThreeNormalSecondsInARow() {
+    void recoveryEndsWithThreeSecondsInARowWithinTwiceTheCalmP99() {
         double never = Double.POSITIVE_INFINITY;
-        assertThat(Recovery.seconds(new double[] {20, 20, never, 900, 30, 400, 30, 30, 30}, 2.5, 2.5))
+        assertThat(Recovery.seconds(withoutFailures(20, 20, never, 900, 30, 60, 30, 30, 30), 2.5, 2.5))
                 .isEqualTo(3.5);
-        assertThat(Recovery.seconds(new double[] {20, 20, never, never, never}, 2, 2))
+        assertThat(Recovery.seconds(withoutFailures(20, 20, never, never, never), 2, 2))
                 .isInfinite();
     }
 
+    @Test
+    void recoveryHasNotEndedWhileCallsStillFail() {
+        List<Recovery.Second> seconds = new ArrayList<>(withoutFailures(20, 20, 900, 20, 20, 20, 20, 20, 20, 20));
+        seconds.set(6, new Recovery.Second(20, 1));
+
+        assertThat(Recovery.seconds(seconds, 2, 2)).isEqualTo(5);
+    }
+
+    @Test
+    void handoffsCountOnlyWhileSomebodyWaitsOnWhicheverPart() throws IOException {
+        PartResult first = part(0, 1, 0, Plan.Kind.PEAK);
+        PartResult second = part(1, 1, 0, Plan.Kind.PEAK);
+        first.measurements().hotCalls.addAll(List.of(call(0, 2, true), call(3, 14, true), call(500, 501, true)));
+        second.measurements().hotCalls.addAll(List.of(call(1, 6, true), call(4, 90, false), call(900, 901, true)));
+
+        JsonNode json = report(first, second);
+
+        assertThat(json.get("handoffs").asInt()).isEqualTo(2);
+        assertThat(json.get("handoffMs").asDouble()).isCloseTo((4 + 8) / 2.0, within(0.1));
+    }
+
+    @Test
+    void theFloorsQueueIsThatOfTheTextbook() throws IOException {
+        PartResult first = part(0, 1, 0);
+        PartResult second = part(1, 1, 0);
+        for (int i = 0; i < 3_000; i++) {
+            (i % 2 == 0 ? first : second).measurements().floor.add(new FloorSample(i * 20 * MILLI, 5 * MILLI));
+        }
+
+        JsonNode floor = report(first, second).get("floor");
+
+        assertThat(floor.get("fourHopMeanMs").asDouble()).isCloseTo(5, within(0.05));
+        // Erlang's formula for a half-loaded M/D/1 queue gives a p99 of 4.34 service times.
+        assertThat(floor.get("queuedP99Ms").asDouble()).isCloseTo(21.7, within(1.5));
+    }
+
+    private static List<Recovery.Second> withoutFailures(double... p99Millis) {
+        return Arrays.stream(p99Millis)
+                .mapToObj(millis -> new Recovery.Second(millis, 0))
+                .toList();
+    }
+
+    private static HotCall call(long startMillis, long untilMillis, boolean committed) {
+        return new HotCall(startMillis * MILLI, untilMillis * MILLI, committed);
+    }
+
     private static PartResult part(int index, int commits, int unfinished) {
+        return part(index, commits, unfinished, Plan.Kind.STORM);
+    }
+
+    private static PartResult part(int index, int commits, int unfinished, Plan.Kind kind) {
         var measurements = new Measurements();
         Bucket bucket = measurements.ofClass("rewrite");
         bucket.commits.set(commits);
@@ -75,7 +130,7 @@ class ReportTest {
         if (index == 0) {
             measurements.evidence.onAudited(10);
         }
-        return new PartResult(PLAN, index, 1, measurements);
+        return new PartResult(new Plan("test", kind, 1, 2, 1, 0, 10, null, 2), index, 1, measurements);
     }
 
     private static JsonNode report(PartResult... parts) throws IOException {

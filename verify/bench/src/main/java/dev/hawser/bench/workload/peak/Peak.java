@@ -3,6 +3,7 @@ package dev.hawser.bench.workload.peak;
 import dev.hawser.Transaction;
 import dev.hawser.bench.workload.Container;
 import dev.hawser.bench.workload.Holdings;
+import dev.hawser.bench.workload.Job;
 import dev.hawser.bench.workload.Note;
 import dev.hawser.bench.workload.SimulatedProcess;
 import dev.hawser.bench.workload.Slot;
@@ -12,6 +13,7 @@ import dev.hawser.bench.workload.peak.Port.Station;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -112,6 +114,16 @@ public final class Peak implements Workload {
     @Override
     public boolean isOpenLoop() {
         return true;
+    }
+
+    @Override
+    public OptionalInt hotShare() {
+        return OptionalInt.of(port.hotBerth());
+    }
+
+    @Override
+    public boolean wantsHotObject(Job job) {
+        return job.kind().equals(PortWork.HOT_HEADER);
     }
 
     @Override

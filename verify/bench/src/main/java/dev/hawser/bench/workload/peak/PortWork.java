@@ -10,11 +10,14 @@ import dev.hawser.bench.workload.Job;
 import dev.hawser.bench.workload.Note;
 import dev.hawser.bench.workload.SimulatedProcess;
 import dev.hawser.bench.workload.Slot;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /** Makes one process's transactions, a method for each class. */
 record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
+    static final String HOT_HEADER = "hotHeader";
+
     Job status(RandomGenerator random) {
         int yard = window.pick(random, 1)[0];
         Holdings holdings = process.holdings(yard);
@@ -46,7 +49,7 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
         int[] yards = window.pick(random, 2);
         var move = new Move(port, process, random, yards[0], yards[1]);
         long amount = Job.randomAmount(random);
-        return new Job("crossMove", yards[0], amount, tx -> move.run(tx, amount));
+        return new Job("crossMove", List.of(yards[0], yards[1]), amount, tx -> move.run(tx, amount));
     }
 
     Job fiveShares(RandomGenerator random) {
@@ -56,7 +59,7 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
         SharedMap<Integer, Note> entries = process.holdings(berth).entries();
         int entry = random.nextInt(Port.ENTRIES);
         long amount = Job.randomAmount(random);
-        return new Job("fiveShares", yards[0], 3 * amount, tx -> {
+        return new Job("fiveShares", List.of(yards[0], yards[1], yards[2], yards[3], berth), 3 * amount, tx -> {
             first.run(tx, amount);
             second.run(tx, amount);
             entries.put(tx, entry, entries.require(tx, entry).rewritten(amount));
@@ -70,10 +73,11 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
     }
 
     Job hotMove(RandomGenerator random) {
-        var move = new Move(port, process, random, window.pick(random, 1)[0], berth);
+        int yard = window.pick(random, 1)[0];
+        var move = new Move(port, process, random, yard, berth);
         int entry = random.nextInt(Port.ENTRIES);
         long amount = Job.randomAmount(random);
-        return new Job("hotMove", berth, 2 * amount, tx -> {
+        return new Job("hotMove", List.of(berth, yard), 2 * amount, tx -> {
             editAmongNeighbours(tx, entry, amount);
             move.run(tx, amount);
         });
@@ -83,7 +87,7 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
         SharedMap<String, Note> notes = process.holdings(berth).notes();
         long amount = Job.randomAmount(random);
         return new Job(
-                "hotHeader",
+                HOT_HEADER,
                 berth,
                 amount,
                 tx -> notes.put(

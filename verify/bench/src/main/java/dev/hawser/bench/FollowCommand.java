@@ -1,0 +1,76 @@
+package dev.hawser.bench;
+
+import dev.hawser.Hawser;
+import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.plan.Strike;
+import dev.hawser.bench.plan.Timetable;
+import dev.hawser.bench.plan.Waits;
+import dev.hawser.bench.run.Dataset;
+import dev.hawser.bench.run.Meeting;
+import dev.hawser.bench.run.Placement;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Lets a script on a server's machine keep time with a run, though the machines' clocks do not agree. */
+@Command(
+        name = "follow",
+        description = {
+            "Print a line as the run with this --run reaches each stage: 'warming', 'measuring', 'measured', 'drained'"
+                    + " and 'finished'.",
+            "If it has a fault that strikes servers, 'strike IDS' and 'restore IDS' say when that is due, and to which."
+        })
+final class FollowCommand implements Callable<Integer> {
+    @Mixin
+    private final RemoteOptions remote = new RemoteOptions();
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        var commandLine = Objects.requireNonNull(spec).commandLine();
+        if (remote.addresses == null || remote.run == null) {
+            throw new ParameterException(commandLine, "Give --connect and --run.");
+        }
+        try (Hawser hawser = Dataset.connect(remote.access())) {
+            follow(hawser, new Meeting(hawser, remote.run), new PrintWriter(commandLine.getOut(), true));
+        }
+        return 0;
+    }
+
+    private static void follow(Hawser hawser, Meeting meeting, PrintWriter out) {
+        Plan plan = meeting.await(Meeting.Stage.READY);
+        Plan.Fault fault = plan.fault();
+        List<Integer> victims = fault != null && fault.worksAcrossMachines() && fault.strikesServers()
+                ? Placement.of(hawser, plan.workload()).victimsOf(fault)
+                : List.of();
+        meeting.await(Meeting.Stage.STARTING);
+        var timetable = Timetable.startingSoon(plan);
+        out.println("warming");
+        Waits.until(timetable.measureNanos());
+        out.println("measuring");
+        if (fault != null && !victims.isEmpty()) {
+            String ids = victims.stream().map(String::valueOf).collect(Collectors.joining(" "));
+            Strike strike = Strike.of(fault, timetable);
+            Waits.until(strike.fromNanos());
+            out.println("strike " + ids);
+            Waits.until(strike.untilNanos());
+            out.println("restore " + ids);
+        }
+        Waits.until(timetable.endNanos());
+        out.println("measured");
+        meeting.await(Meeting.Stage.DRAINED);
+        out.println("drained");
+        meeting.await(Meeting.Stage.FINISHED);
+        out.println("finished");
+    }
+}

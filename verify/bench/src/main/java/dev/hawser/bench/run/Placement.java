@@ -1,0 +1,138 @@
+package dev.hawser.bench.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.Hawser;
+import dev.hawser.bench.measure.Json;
+import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.plan.Waits;
+import dev.hawser.bench.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Where the cluster keeps a workload's shares. It goes by where the directory wants them, so every machine that asks
+ * finds the same, and chooses the same servers for a fault.
+ *
+ * @param addresses of the store servers, by id
+ * @param replicas the servers of each group, its leader first
+ * @param groups the group of each of the workload's shares
+ */
+public record Placement(
+        Map<Integer, String> addresses, Map<Integer, List<Integer>> replicas, List<Integer> groups, int hotGroup) {
+    private static final int DIRECTORY = 0;
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Asks the cluster, which needs the admin right. */
+    public static Placement of(Hawser hawser, Workload workload) {
+        JsonNode status = Json.read(hawser.admin("status", "{}"), JsonNode.class);
+        Map<Integer, List<Integer>> replicas = new HashMap<>();
+        for (JsonNode group : status.path("groups")) {
+            int leader = group.path("preferredLeader").asInt();
+            List<Integer> servers = new ArrayList<>();
+            group.path("wanted").forEach(server -> servers.add(server.asInt()));
+            servers.sort(Comparator.comparing(server -> server != leader));
+            replicas.put(group.path("group").asInt(), servers);
+        }
+        Map<Integer, String> addresses = new TreeMap<>();
+        for (JsonNode server : status.path("servers")) {
+            if (server.path("roles")
+                    .valueStream()
+                    .anyMatch(role -> role.asText().equals("store"))) {
+                addresses.put(server.path("id").asInt(), server.path("address").asText());
+            }
+        }
+        // A gateway hears of new shares with the next heartbeats.
+        List<String> shares = workload.shares();
+        Waits.until(() -> locate(hawser, workload).has(shares.get(shares.size() - 1)), PATIENCE);
+        JsonNode located = locate(hawser, workload);
+        List<Integer> groups =
+                shares.stream().map(share -> located.required(share).asInt()).toList();
+        return new Placement(
+                addresses, replicas, groups, groups.get(workload.hotShare().orElse(0)));
+    }
+
+    private static JsonNode locate(Hawser hawser, Workload workload) {
+        return Json.read(hawser.admin("locate", Json.write(Map.of("prefix", workload.prefix()))), JsonNode.class);
+    }
+
+    /** Returns the servers of the hot share's group, its leader first. */
+    List<Integer> hotReplicas() {
+        return replicas.getOrDefault(hotGroup, List.of());
+    }
+
+    /** Returns the ids of the servers that a fault strikes. */
+    public List<Integer> victimsOf(Plan.Fault fault) {
+        return switch (fault) {
+            case SLOW_SERVER -> List.of(slowServer());
+            case LOSE_GROUP -> majorityOfOneGroup();
+            default -> List.copyOf(addresses.keySet());
+        };
+    }
+
+    /** Returns the workload's shares whose groups have no majority without these servers. */
+    List<Integer> sharesLostWith(List<Integer> servers) {
+        List<Integer> lost = groupsLostWith(servers);
+        return IntStream.range(0, groups.size())
+                .filter(share -> lost.contains(groups.get(share)))
+                .boxed()
+                .toList();
+    }
+
+    /** Chooses the leader of another of the workload's groups, since that is what a handoff might wait for. */
+    private int slowServer() {
+        int hotLeader = hotReplicas().get(0);
+        return Stream.concat(
+                        groups.stream()
+                                .sorted()
+                                .map(group ->
+                                        replicas.getOrDefault(group, List.of()).get(0)),
+                        addresses.keySet().stream())
+                .filter(server -> server != hotLeader)
+                .findFirst()
+                .orElseThrow(() -> new RunFailedException("--fault slow-server needs a second store server."));
+    }
+
+    /** Chooses a majority of one group that takes the fewest others with it, and if it can, not the hot one. */
+    private List<Integer> majorityOfOneGroup() {
+        List<Integer> victims = groups.stream()
+                .distinct()
+                .sorted()
+                .flatMap(group -> majoritiesOf(replicas.getOrDefault(group, List.of())))
+                .min(Comparator.comparingInt(this::harmOfLosing))
+                .orElseThrow();
+        if (sharesLostWith(victims).size() == groups.size()) {
+            throw new RunFailedException("No group can lose its majority alone. --fault lose-group needs more stores.");
+        }
+        return victims;
+    }
+
+    private int harmOfLosing(List<Integer> servers) {
+        List<Integer> lost = groupsLostWith(servers);
+        return 2 * lost.size() + (lost.contains(hotGroup) || lost.contains(DIRECTORY) ? 1 : 0);
+    }
+
+    private static Stream<List<Integer>> majoritiesOf(List<Integer> servers) {
+        return IntStream.range(0, 1 << servers.size())
+                .filter(chosen -> Integer.bitCount(chosen) == servers.size() / 2 + 1)
+                .mapToObj(chosen -> IntStream.range(0, servers.size())
+                        .filter(i -> (chosen >> i & 1) == 1)
+                        .mapToObj(servers::get)
+                        .toList());
+    }
+
+    private List<Integer> groupsLostWith(List<Integer> servers) {
+        return replicas.entrySet().stream()
+                .filter(group ->
+                        2 * group.getValue().stream().filter(servers::contains).count()
+                                > group.getValue().size())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+}
