@@ -36,8 +36,8 @@ export function matches(object: Uint8Array | undefined, expected: Uint8Array): b
 }
 
 export function countIn(object: Uint8Array | undefined): bigint {
-  const count = readFields(object).get(COUNTER_FIELD);
-  return count?.length === 8 ? new Reader(count).i64() : 0n;
+  const [name, count] = readFields(object).entries().next().value ?? [];
+  return name === COUNTER_FIELD && count?.length === 8 ? new Reader(count).i64() : 0n;
 }
 
 export function counterHolding(count: bigint): Uint8Array {

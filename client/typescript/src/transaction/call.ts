@@ -199,7 +199,7 @@ export class Call<T> {
       case 'objectTooLarge':
         return refused('tooLarge', `${describeKey(denial.key)} would grow past 1 MiB. Split it into several objects.`);
       case 'tooMuchWork':
-        return refused('tooLarge', 'Its moves in lists, or its updates, rewrite too much at once. Split the work.');
+        return refused('tooLarge', 'Its moves in lists, updates or guards go through too much data. Split the work.');
       case 'idUnusable':
       case 'impossibleTime':
         return refused('invalid', 'Its id has been used, or is not from this time. Run it with a new id.');

@@ -250,7 +250,7 @@ final class Call {
             case TOO_MUCH_WORK ->
                 refused(
                         RefusalReason.TOO_LARGE,
-                        "Its moves in lists, or its updates, rewrite too much at once. Split it into several transactions.");
+                        "Its moves in lists, its updates or its guards go through too much data at once. Split it into several transactions.");
             case ID_UNUSABLE ->
                 refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
             default ->

@@ -31,7 +31,7 @@ public record Denial(Reason reason, int share, Key key) {
         ID_UNUSABLE(false),
         /** Its snapshot or its birth lies in the future. */
         IMPOSSIBLE_TIME(false),
-        /** Its places in lists, or its patches, would rewrite more than one commit may. */
+        /** Its places in lists, its patches or its guards would rewrite or search more than one commit may. */
         TOO_MUCH_WORK(false);
 
         private final boolean worthRetrying;

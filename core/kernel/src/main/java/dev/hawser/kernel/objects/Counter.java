@@ -4,14 +4,14 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import org.jspecify.annotations.Nullable;
 
-/** An object that holds one number, in eight bytes, in the field {@code #}. Anything else counts as zero. */
+/** An object that holds one number, in eight bytes, in its first field, which is named {@code #}. Anything else counts as zero. */
 public final class Counter {
     public static final String FIELD = "#";
 
     private Counter() {}
 
     public static long valueOf(byte @Nullable [] object) {
-        Slice value = object == null ? null : Fields.find(object, FIELD);
+        Slice value = object == null ? null : Fields.findFirst(object, FIELD);
         return value != null && value.length() == Long.BYTES ? value.reader().readLong() : 0;
     }
 

@@ -34,6 +34,15 @@ public final class Fields {
         return null;
     }
 
+    /** Returns the value of the object's first field if that has the name, or else null. It costs the same for any object. */
+    static @Nullable Slice findFirst(byte[] object, String name) {
+        byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
+        var field = FieldWalk.over(object);
+        return field.present && field.compareName(wanted, 0, wanted.length) == 0
+                ? new Slice(object, field.valueStart, field.end - field.valueStart)
+                : null;
+    }
+
     /** Returns the object with the patch's fields set or removed. */
     public static byte[] merge(byte[] object, byte[] patch) {
         var merged = new ByteWriter(object.length);

@@ -52,7 +52,7 @@ public final class ListOrder {
 
     /** Reads an object of {@link #positions}. */
     public static Key elementIn(byte @Nullable [] object) {
-        Slice value = object == null ? null : Fields.find(object, ELEMENT_FIELD);
+        Slice value = object == null ? null : Fields.findFirst(object, ELEMENT_FIELD);
         if (value == null || value.length() > Key.MAX_BYTES + 1) {
             return Key.EMPTY;
         }

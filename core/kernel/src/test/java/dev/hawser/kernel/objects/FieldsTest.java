@@ -10,6 +10,17 @@ import org.junit.jupiter.api.Test;
 
 class FieldsTest {
     @Test
+    void theKernelLooksForANumberOrAnElementOnlyInTheFirstFieldSoThatAWideObjectCostsNothing() {
+        byte[] element = Fields.of("e", new byte[] {0, 'x'});
+        byte[] before = Fields.of("!", new byte[1]);
+
+        assertThat(Counter.valueOf(Fields.merge(Counter.holding(7), element))).isEqualTo(7);
+        assertThat(Counter.valueOf(Fields.merge(Counter.holding(7), before))).isZero();
+        assertThat(ListOrder.elementIn(element).length()).isOne();
+        assertThat(ListOrder.elementIn(Fields.merge(element, before)).length()).isZero();
+    }
+
+    @Test
     void aPatchSetsAddsAndRemovesFieldsAndKeepsTheRest() {
         byte[] merged =
                 Fields.merge(fields("b", "1", "d", "2", "f", "3"), fields("a", "new", "d", "", "f", "4", "g", ""));

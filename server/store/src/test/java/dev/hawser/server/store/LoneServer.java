@@ -9,11 +9,12 @@ import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.Roster;
 import java.util.List;
 
-/** A cluster of one server, which hands whatever is sent to the mailbox that was opened last. */
+/** A cluster of one server, which hands the mailbox that was opened last whatever is sent to one of its kind. */
 public final class LoneServer implements Mesh, Roster {
     public static final int ID = 2;
 
     private Receiver opened = (from, message) -> {};
+    private Mailbox.Kind openedKind = Mailbox.Kind.HUB;
 
     public GroupContext contextOn(Loop loop) {
         var clock = new ClusterClock(loop::nowMicros);
@@ -34,12 +35,15 @@ public final class LoneServer implements Mesh, Roster {
 
     @Override
     public void send(Mailbox to, byte[] message) {
-        opened.receive(ID, message);
+        if (to.kind() == openedKind) {
+            opened.receive(ID, message);
+        }
     }
 
     @Override
     public void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver) {
         opened = receiver;
+        openedKind = kind;
     }
 
     @Override

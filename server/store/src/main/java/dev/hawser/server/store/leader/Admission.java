@@ -10,6 +10,7 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.Effort;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
 import dev.hawser.server.store.state.Validator;
@@ -39,6 +40,7 @@ final class Admission {
     private final GroupContext context;
     private final GroupState state;
     private final Validator validator;
+    private final Effort effort;
     private final Batcher batcher;
     private final Turns turns;
     private final VoteExchange exchange;
@@ -61,6 +63,7 @@ final class Admission {
         this.exchange = exchange;
         this.hotObjects = hotObjects;
         validator = new Validator(state);
+        effort = new Effort(state);
     }
 
     void onValidate(Mailbox lane, ToGroup.Validate message) {
@@ -106,7 +109,10 @@ final class Admission {
             return;
         }
         batcher.afterNextBatch(() -> {
-            Obstacle obstacle = validator.validateReadOnly(attempt);
+            Obstacle obstacle = effort.spendOn(attempt);
+            if (obstacle == null) {
+                obstacle = validator.validateReadOnly(attempt);
+            }
             Vote vote = obstacle == null ? new Vote.Yes(attempt.snapshot()) : new Vote.No(obstacle.denial());
             context.courier().send(lane, new ToLane.Voted(AttemptId.of(attempt), context.group(), vote));
             turns.leave(attempt.id(), Integer.MAX_VALUE);
@@ -128,7 +134,10 @@ final class Admission {
         List<Request> retrying = waiting;
         waiting = new ArrayList<>();
         for (Request request : retrying) {
-            Obstacle obstacle = validator.validate(request.attempt);
+            Obstacle obstacle = effort.spendOn(request.attempt);
+            if (obstacle == null) {
+                obstacle = validator.validate(request.attempt);
+            }
             if (obstacle != null && obstacle.passing() && mayWait(request)) {
                 waiting.add(request);
             } else {
@@ -142,6 +151,11 @@ final class Admission {
     }
 
     private void admit(Request request) {
+        Obstacle excess = effort.excessOf(request.attempt);
+        if (excess != null) {
+            batcher.log(new Command.Deny(request.id, excess.denial()), answering(request));
+            return;
+        }
         boolean awaited = false;
         if (turns.concern(request.attempt)) {
             if (turnedAway(request)) {

@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
@@ -17,7 +18,10 @@ import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,7 @@ public final class Applier {
     private static final int MAX_DOUBT_BYTES = Attempt.MAX_BYTES / 2;
 
     private final GroupState state;
+    private final Effort effort;
     private final Validator validator;
     private final Rehearsal rehearsal;
     private final long earliestProposal;
@@ -36,6 +41,7 @@ public final class Applier {
     private Applier(GroupState state, Batch batch) {
         this.state = state;
         feed = state.feedRoom.clear();
+        effort = new Effort(state);
         validator = new Validator(state);
         rehearsal = new Rehearsal(state);
         earliestProposal = batch.earliestProposal();
@@ -91,7 +97,10 @@ public final class Applier {
 
     private @Nullable Vote validate(Command.Validate command) {
         Attempt attempt = command.attempt();
-        Obstacle obstacle = validator.validate(attempt);
+        Obstacle obstacle = effort.spendOn(attempt);
+        if (obstacle == null) {
+            obstacle = validator.validate(attempt);
+        }
         if (obstacle == null) {
             obstacle = rehearsal.tryOut(attempt, feed.size());
         }
@@ -179,9 +188,12 @@ public final class Applier {
 
     /** Lists what the part writes, or the whole share if that list would be too large for one object. */
     private static List<Span> spansWritten(Part part, long proposal) {
+        // Not a hash set, as a writer could choose ranges that all hash alike.
+        Set<Span> seen = new TreeSet<>(Comparator.comparing(Span::from)
+                .thenComparing(span -> span instanceof KeyRange range ? range.to() : Key.EMPTY));
         List<Span> spans = part.writes().stream()
                 .map(write -> Claim.of(part.share(), write, proposal - 1).span())
-                .distinct()
+                .filter(seen::add)
                 .toList();
         int bytes = new ByteWriter().writeList(spans, Span::write).size();
         return bytes <= MAX_DOUBT_BYTES ? spans : List.of(KeyRange.ORDINARY);

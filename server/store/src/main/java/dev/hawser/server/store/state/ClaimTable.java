@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,6 +35,10 @@ public final class ClaimTable<H> {
     /** What is kept in the order of holders. */
     interface Holding<H> {
         H holder();
+
+        default int claimCount() {
+            return 1;
+        }
     }
 
     /** A claim and its holder. */
@@ -49,7 +55,8 @@ public final class ClaimTable<H> {
         boolean hasRanges = false;
         for (Claim claim : claims) {
             if (claim.span() instanceof Key key) {
-                addOnce(ofShare(claim).peersOn(key), new Held<>(claim, holder));
+                OfShare<H> share = ofShare(claim);
+                share.claimCount += addOnce(share.peersOn(key), new Held<>(claim, holder)) ? 1 : 0;
             } else {
                 hasRanges = true;
             }
@@ -58,6 +65,7 @@ public final class ClaimTable<H> {
             for (HeldRanges<H> held : HeldRanges.of(claims, holder)) {
                 List<HeldRanges<H>> peers = ofShare(held.first()).ranges;
                 peers.add(countBefore(peers, holder), held);
+                ofShare(held.first()).claimCount += held.claimCount();
             }
         }
     }
@@ -66,14 +74,15 @@ public final class ClaimTable<H> {
         return shares.computeIfAbsent(claim.share(), unused -> new OfShare<>());
     }
 
-    private void addOnce(List<Held<H>> peers, Held<H> held) {
+    private boolean addOnce(List<Held<H>> peers, Held<H> held) {
         int index = countBefore(peers, held.holder());
         for (; index < peers.size() && peers.get(index).holder().equals(held.holder()); index++) {
             if (peers.get(index).claim().mode() == held.claim().mode()) {
-                return;
+                return false;
             }
         }
         peers.add(index, held);
+        return true;
     }
 
     /** Removes all that the holder holds, given the claims that it was added with. */
@@ -85,11 +94,14 @@ public final class ClaimTable<H> {
             }
             if (claim.span() instanceof Key key) {
                 List<Held<H>> peers = share.keys.get(key);
-                if (peers != null && without(peers, holder).isEmpty()) {
-                    share.forget(key);
+                if (peers != null) {
+                    share.claimCount -= removeFrom(peers, holder);
+                    if (peers.isEmpty()) {
+                        share.forget(key);
+                    }
                 }
             } else {
-                without(share.ranges, holder);
+                share.claimCount -= removeFrom(share.ranges, holder);
             }
             if (share.keys.isEmpty() && share.ranges.isEmpty()) {
                 shares.remove(claim.share());
@@ -116,6 +128,28 @@ public final class ClaimTable<H> {
             }
         }
         return false;
+    }
+
+    /**
+     * Returns about how many held claims a search for each of the given ones could meet. Those must be {@link
+     * Claim#withoutOverlaps}, so that all their ranges together meet each held claim only a few times.
+     */
+    long mostComparisonsFor(List<Claim> claims) {
+        long comparisons = 0;
+        Set<Integer> scannedShares = new HashSet<>();
+        for (Claim claim : claims) {
+            OfShare<H> share = shares.get(claim.share());
+            if (share == null) {
+                continue;
+            }
+            comparisons += share.ranges.size();
+            if (claim.span() instanceof Key key) {
+                comparisons += share.keys.getOrDefault(key, List.of()).size();
+            } else if (scannedShares.add(claim.share())) {
+                comparisons += share.claimCount;
+            }
+        }
+        return comparisons;
     }
 
     /** Returns a held claim that overlaps the given one and passes the test, or null. */
@@ -177,16 +211,18 @@ public final class ClaimTable<H> {
         return null;
     }
 
-    private <T extends Holding<H>> List<T> without(List<T> peers, H holder) {
+    /** Returns how many claims it has removed. */
+    private int removeFrom(List<? extends Holding<H>> peers, H holder) {
         int from = countBefore(peers, holder);
         int to = from;
         while (to < peers.size() && peers.get(to).holder().equals(holder)) {
             to++;
         }
+        int removed = 0;
         while (to > from) {
-            peers.remove(--to);
+            removed += peers.remove(--to).claimCount();
         }
-        return peers;
+        return removed;
     }
 
     private int countBefore(List<? extends Holding<H>> peers, H holder) {
@@ -206,6 +242,7 @@ public final class ClaimTable<H> {
     private static final class OfShare<H> {
         final Map<Key, List<Held<H>>> keys = new HashMap<>();
         final List<HeldRanges<H>> ranges = new ArrayList<>();
+        long claimCount;
 
         /** The same in order, from when a range is first asked about. Most shares never see one. */
         private @Nullable NavigableMap<Key, List<Held<H>>> ordered;

@@ -30,6 +30,11 @@ record HeldRanges<H>(H holder, List<Held<H>> ranges) implements ClaimTable.Holdi
         return all;
     }
 
+    @Override
+    public int claimCount() {
+        return ranges.size();
+    }
+
     Claim first() {
         return ranges.get(0).claim();
     }

@@ -34,7 +34,7 @@ final class Rehearsal {
     private static final int FEW_PATCHES = 64;
 
     /** The object that a patch copies is neither logged nor sent, and replaces one of its own size. */
-    private static final int COPIED_BYTES_PER_BYTE = 64;
+    private static final int COPIED_BYTES_PER_BYTE = 16;
 
     private final GroupState state;
     private long rehearsedBytes;

@@ -14,6 +14,11 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether an attempt may commit on a group's present state. It changes nothing. */
@@ -112,9 +117,13 @@ public final class Validator {
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {
         ShareObjects share = state.share(part.share());
+        // Each counter's prepared attempts are looked through once, however many items name it.
+        Map<Key, Escrow> escrows = new TreeMap<>();
+        Function<Key, Escrow> newEscrow = key -> new Escrow(state, part.share(), key);
         for (Guard guard : part.guards()) {
             if (guard instanceof Guard.Between bounds) {
-                Obstacle obstacle = escrowOf(part, guard.key()).checkOwn(bounds);
+                Obstacle obstacle =
+                        escrows.computeIfAbsent(guard.key(), newEscrow).checkOwn(bounds);
                 if (obstacle != null) {
                     return obstacle;
                 }
@@ -122,15 +131,14 @@ public final class Validator {
                 return Obstacle.lasting(Denial.Reason.GUARD_FAILED, part.share(), guard.key());
             }
         }
+        Set<Key> addedTo = new TreeSet<>();
         for (Write write : part.writes()) {
-            if (write instanceof Change.Add && !escrowOf(part, write.key()).admits(stakes)) {
+            if (write instanceof Change.Add
+                    && addedTo.add(write.key())
+                    && !escrows.computeIfAbsent(write.key(), newEscrow).admits(stakes)) {
                 return Obstacle.passing(part.share(), write.key());
             }
         }
         return null;
-    }
-
-    private Escrow escrowOf(Part part, Key key) {
-        return new Escrow(state, part.share(), key);
     }
 }

@@ -4,8 +4,10 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.server.store.state.ClaimTable;
 import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.Effort;
 import dev.hawser.server.store.state.Obstacle;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ final class Threats {
         var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
         Obstacle spoiled = null;
         boolean doomed = false;
-        for (Claim claim : Claim.of(attempt)) {
+        for (Claim claim : claimsToLookUp(attempt, rivals)) {
             if (spoiled == null && (leavesMarks || claim.mode() != Claim.Mode.READ)) {
                 ClaimTable.Held<Seniority> older =
                         rivals.findLastBefore(seniority, claim, turn -> spoils(claim, leavesMarks, turn));
@@ -49,7 +51,7 @@ final class Threats {
                 continue;
             }
             boolean leavesMarks = admitted.leavesMarks();
-            for (Claim claim : Claim.of(admitted.attempt())) {
+            for (Claim claim : claimsToLookUp(admitted.attempt(), queues.frontClaims)) {
                 queues.frontClaims.forEachOverlapping(claim, held -> {
                     if (spoils(claim, leavesMarks, held.claim())) {
                         threatened.add(held.holder());
@@ -58,6 +60,12 @@ final class Threats {
             }
         }
         return threatened;
+    }
+
+    /** Turns are only advice, so an attempt that would take too long to compare with them is taken to spoil none. */
+    private static List<Claim> claimsToLookUp(Attempt attempt, ClaimTable<Seniority> turns) {
+        List<Claim> claims = Claim.of(attempt);
+        return Effort.canSearch(turns, claims) ? claims : List.of();
     }
 
     /**

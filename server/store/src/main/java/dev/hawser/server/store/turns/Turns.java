@@ -10,6 +10,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.state.ClaimTable;
 import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.state.Effort;
 import dev.hawser.server.store.state.GroupState;
 import dev.hawser.server.store.state.Obstacle;
 import dev.hawser.server.store.state.Prepared;
@@ -74,7 +75,9 @@ public final class Turns {
             return false;
         }
         leave(request.id(), request.request());
-        if (tickets.size() >= MAX_TICKETS) {
+        if (tickets.size() >= MAX_TICKETS
+                || !Effort.canSearch(queues.allClaims, request.claims())
+                || !Effort.canSearch(state.undecided().marks(), request.claims())) {
             return false;
         }
         var ticket = new Ticket(request, lane, host.nowMicros());
