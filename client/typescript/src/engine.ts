@@ -46,8 +46,8 @@ export class Engine implements ConnectionListener {
     });
   }
 
-  closeShare(name: string): void {
-    this.openings.close(name);
+  releaseShare(name: string): void {
+    this.openings.release(name);
     this.#onView();
   }
 

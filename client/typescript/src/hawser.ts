@@ -170,7 +170,7 @@ export class Hawser {
 
   async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
     await this.#engine.openings.open([names].flat(), create, this.#deadlineMs);
-    const handleOf = (name: string) => new Share(name, () => this.#engine.closeShare(name));
+    const handleOf = (name: string) => new Share(name, () => this.#engine.releaseShare(name));
     return typeof names === 'string' ? handleOf(names) : names.map(handleOf);
   }
 }

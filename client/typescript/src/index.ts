@@ -1,7 +1,7 @@
 export type { SharedCollection, SomeFields, Update } from './collections/collection.js';
 export type { SharedCounter } from './collections/counter.js';
 export type { SharedList } from './collections/list.js';
-export { follow, type SharedMap } from './collections/map.js';
+export { type EntryChange, follow, type SharedMap } from './collections/map.js';
 export type { SharedQueue } from './collections/queue.js';
 export type { SharedSet } from './collections/set.js';
 export type { ConnectionState } from './connection/connection.js';

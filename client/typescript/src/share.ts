@@ -8,12 +8,12 @@ import { KEY_CODECS, type KeyCodec, type KeyTypes } from './values/collection-ke
 /** A named group of collections, of which this process has a live copy. A collection exists once it is used. */
 export class Share {
   readonly name: string;
-  readonly #close: () => void;
+  #release: (() => void) | undefined;
 
   /** @internal */
-  constructor(name: string, close: () => void) {
+  constructor(name: string, release?: () => void) {
     this.name = name;
-    this.#close = close;
+    this.#release = release;
   }
 
   /** The type of the keys is part of a map's identity: the same name with other keys is another map. */
@@ -40,8 +40,10 @@ export class Share {
     return new SharedList(this.name, name);
   }
 
-  /** Drops the copy, for everyone who has opened the share on this connection. Earlier snapshots keep theirs. */
+  /** Gives up this handle. Closing the last of the connection's handles drops the copy. Earlier snapshots keep theirs. */
   close(): void {
-    this.#close();
+    const release = this.#release;
+    this.#release = undefined;
+    release?.();
   }
 }

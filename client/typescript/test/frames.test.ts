@@ -48,6 +48,23 @@ test('a frame that comes before the welcome is not shown', async () => {
   expect(hawser.snapshot().time).toBe(100);
 });
 
+test('a watcher gets old and new values, of a collection that it finds in its snapshot', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  await gateway.entry(1, 150, putSlot('gone', 'x'), putSlot('kept', 'y'), putSlot('rewritten', 'old'));
+  await gateway.endFrame(200);
+  const told: unknown[] = [];
+  hawser.watch((snapshot, changes) => told.push(...snapshot.share('yard').map('slots').changes(changes)));
+
+  await gateway.freshCopy(1, putSlot('kept', 'y'), putSlot('new', 'z'), putSlot('rewritten', 'new'));
+  await gateway.endFrame(300);
+
+  expect(told).toEqual([
+    { key: 'gone', before: 'x', after: undefined },
+    { key: 'new', before: undefined, after: 'z' },
+    { key: 'rewritten', before: 'old', after: 'new' },
+  ]);
+});
+
 test('what a watcher throws is logged, and is no uncaught exception', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   const logged = vi.spyOn(console, 'error').mockImplementation(() => {});

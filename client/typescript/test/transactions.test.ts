@@ -157,8 +157,11 @@ test('shares open as a whole, close, and open again with what was missed', async
   expect(hawser.snapshot().shares).toEqual([]);
   expect(await hawser.list('open/')).toEqual(['open/a']);
 
-  const [share] = await Promise.all([hawser.open('open/a'), hawser.open('open/a')]);
+  const [share, second] = await Promise.all([hawser.open('open/a'), hawser.open('open/a')]);
   share.close();
+  share.close();
+  expect(hawser.snapshot().shares).toEqual(['open/a']);
+  second.close();
   expect(() => numbers.size(hawser.snapshot())).toThrow(ShareNotOpenError);
   await other.transact((tx) => increment(tx, numbers));
 

@@ -1,11 +1,20 @@
 import { HawserError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
+import { get } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, type KeyCodec, Kind } from '../values/collection-keys.js';
 import { decodeObject } from '../values/objects.js';
 import { Ref } from '../values/types.js';
-import type { Changes, ReadContext } from '../view/snapshot.js';
+import type { Changes, ReadContext, Snapshot } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
+import { requireVersion, versionOf } from './versions.js';
+
+/** What happened to one entry of a map. A value is undefined where there was no entry. */
+export interface EntryChange<K, V> {
+  readonly key: K;
+  readonly before: V | undefined;
+  readonly after: V | undefined;
+}
 
 /** An ordered map, with one object for each entry. Transactions conflict only over the keys and ranges that they read. */
 export class SharedMap<K, V> extends SharedCollection {
@@ -86,6 +95,32 @@ export class SharedMap<K, V> extends SharedCollection {
   /** Returns the keys that were added, changed or deleted. */
   changedKeys(changes: Changes): K[] {
     return Array.from(this.changed(changes), (key) => this.#decode(key));
+  }
+
+  /** Returns the old and the new value of each entry that differs, in key order. */
+  changes(changes: Changes): EntryChange<K, V>[] {
+    const valueIn = ({ copies }: Snapshot, key: Key) => {
+      const object = get(copies.get(this.share)?.tree, key);
+      return object && decodeObject<V>(object);
+    };
+    return Array.from(this.changed(changes), (key) => ({
+      key: this.#decode(key),
+      before: valueIn(changes.before, key),
+      after: valueIn(changes.after, key),
+    }));
+  }
+
+  /**
+   * Returns the entry's version, or undefined if there is no entry. It is a digest of the stored object, the same in every
+   * process and in Java. An object that is changed and changed back has its old version again.
+   */
+  version(context: ReadContext, key: K): string | undefined {
+    return versionOf(context.reader(this.share).get(this.#encode(key)));
+  }
+
+  /** Lets the transaction commit only if the entry has this version just before it, or for undefined, if there is none. */
+  onlyIfVersion(tx: Transaction, key: K, version: string | undefined): void {
+    requireVersion(tx.writer(this.share), this.#encode(key), version);
   }
 
   #encode(key: K): Key {

@@ -10,6 +10,8 @@ const MAX_OPEN_SHARES = 2000;
 
 interface Opening {
   readonly names: readonly string[];
+  /** The names as they were given. Each gets a handle, also if it is repeated. */
+  readonly asked: readonly string[];
   readonly create: boolean;
   end(failure?: Error): void;
 }
@@ -23,7 +25,8 @@ interface Opening {
 export class Openings {
   readonly #waiting = new Set<Opening>();
   readonly #askedFor = new Set<string>();
-  readonly #handedOut = new Set<string>();
+  /** How many handles on each share have been given out and not closed. */
+  readonly #users = new Map<string, number>();
 
   constructor(
     private readonly connection: Connection,
@@ -41,15 +44,22 @@ export class Openings {
         this.#closeUnwanted(names);
         reject(failure);
       };
-      const opening = { names: [...new Set(names)], create, end };
+      const opening = { names: [...new Set(names)], asked: names, create, end };
       const timer = setTimeout(() => end(this.connection.timeoutError(`Opening '${names.join("', '")}'`)), timeoutMs);
       this.#waiting.add(opening);
       this.#advance(opening);
     });
   }
 
-  close(name: string): void {
-    this.#handedOut.delete(name);
+  /** Gives up one handle, and closes the share if that was the last. */
+  release(name: string): void {
+    const left = this.#users.get(name)! - 1;
+    if (left > 0) this.#users.set(name, left);
+    else this.#close(name);
+  }
+
+  #close(name: string): void {
+    this.#users.delete(name);
     const share = this.views.sessionShares().get(name);
     if (share === undefined) return;
     this.views.drop(share);
@@ -64,7 +74,7 @@ export class Openings {
   #advance(opening: Opening): void {
     if (this.connection.state === 'closed') return opening.end(new RefusedError(this.connection.refusal()));
     if (opening.names.every((name) => this.views.latest.copies.has(name))) {
-      for (const name of opening.names) this.#handedOut.add(name);
+      for (const name of opening.asked) this.#users.set(name, (this.#users.get(name) ?? 0) + 1);
       return opening.end();
     }
     const inSession = this.views.sessionShares();
@@ -93,7 +103,7 @@ export class Openings {
   #closeUnwanted(names: readonly string[]): void {
     const awaited = new Set([...this.#waiting].flatMap((opening) => opening.names));
     for (const name of names) {
-      if (!this.#handedOut.has(name) && !awaited.has(name)) this.close(name);
+      if (!this.#users.has(name) && !awaited.has(name)) this.#close(name);
     }
   }
 }

@@ -1,5 +1,6 @@
 import type { Moment } from '../connection/moment.js';
 import { ShareNotOpenError } from '../errors.js';
+import { Share } from '../share.js';
 import type { TransactionId } from '../wire/id.js';
 import type { ShareCopy, ShareReader } from './share-copy.js';
 
@@ -34,6 +35,11 @@ export class Snapshot implements ReadContext {
   /** The names of the shares that it holds. */
   get shares(): string[] {
     return [...this.copies.keys()];
+  }
+
+  /** Returns one of its shares, from which to get collections. This is no handle, and does not keep the share open. */
+  share(name: string): Share {
+    return new Share(this.reader(name).name);
   }
 
   /** @internal */

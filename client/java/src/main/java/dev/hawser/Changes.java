@@ -13,6 +13,12 @@ public interface Changes extends ChangeSet {
      */
     boolean isCatchUp();
 
+    /**
+     * Returns the snapshot that this watcher got in its last call, from which the old state of any collection can be read.
+     * In the first call it holds no shares.
+     */
+    Snapshot before();
+
     /** Returns whole commits in their serial order: all of them, or none if this is a catch-up. */
     List<Commit> commits();
 }

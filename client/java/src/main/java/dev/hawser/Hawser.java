@@ -41,8 +41,8 @@ public interface Hawser extends AutoCloseable {
     }
 
     /**
-     * Opens a share, blocking until its copy is in this process's view. Opening a share that is open gives the same
-     * handle.
+     * Opens a share, blocking until its copy is in this process's view. Each call gives a handle of its own, and
+     * the share stays open until all of them have been closed.
      *
      * @throws NoSuchShareException if it was never created
      */
@@ -149,10 +149,12 @@ public interface Hawser extends AutoCloseable {
     /** Returns this process's newest snapshot. It needs no server, never blocks, and may be held for any time. */
     Snapshot snapshot();
 
-    /** Runs the block once, on the calling thread, against the newest {@link #snapshot}. */
-    default <T extends @Nullable Object> T read(Function<Snapshot, T> block) {
-        return block.apply(snapshot());
-    }
+    /**
+     * Runs the block once, on the calling thread, against the newest {@link #snapshot}.
+     *
+     * @throws IllegalStateException inside a transaction's body, whose commit would not be checked against these reads
+     */
+    <T extends @Nullable Object> T read(Function<Snapshot, T> block);
 
     /**
      * Tells the watcher of every change to the open shares, in whole commits and in order. Calls are made on the

@@ -63,8 +63,11 @@ public interface Share extends AutoCloseable {
     }
 
     /**
-     * Drops the live copy, without blocking. Held snapshots keep it, and watchers hear no more of it. Transactions that use it from now on throw {@link
-     * ShareNotOpenException}. Its collections work again if it is opened again.
+     * Gives up this handle, without blocking. Closing it again does nothing.
+     *
+     * <p>When the last of the connection's handles on the share is closed, the live copy is dropped. Held snapshots keep
+     * it, watchers hear no more of it, and transactions that use it throw {@link ShareNotOpenException}. Its collections
+     * work again if it is opened again.
      */
     @Override
     void close();

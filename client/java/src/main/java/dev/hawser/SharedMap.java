@@ -84,4 +84,29 @@ public interface SharedMap<K, V> extends SharedCollection {
 
     /** Returns the keys that the changes wrote or deleted, in order and each once. */
     List<K> changedKeys(ChangeSet changes);
+
+    /**
+     * Returns the old and the new value of each entry that differs, in key order. For a watcher's {@link Changes} these
+     * are the values in its last snapshot and in this one. For a {@link Commit} they are those just before and after it.
+     */
+    List<EntryChange<K, V>> changes(ChangeSet changes);
+
+    /**
+     * Returns the entry's version, or null if there is no entry. Reads the key.
+     *
+     * <p>A version is a digest of the stored object, with any fields that this program does not know. It is the same in
+     * every process and in both clients, and is fit for an HTTP {@code ETag}. Versions have no order, and an object that
+     * is changed and changed back has its old version again.
+     */
+    @Nullable
+    String version(ReadContext context, K key);
+
+    /**
+     * Lets the transaction commit only if the entry has this {@linkplain #version version} just before it. Otherwise it is
+     * aborted as {@link AbortReason#GUARD_FAILED}. The cluster's latest state decides, also if this process's copy is
+     * stale. Reads the key.
+     *
+     * @param version null to require that there is no entry
+     */
+    void onlyIfVersion(Transaction tx, K key, @Nullable String version);
 }

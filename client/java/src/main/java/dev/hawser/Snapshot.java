@@ -1,6 +1,7 @@
 package dev.hawser;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The open shares at one time. It never changes and never holds part of a commit. Any thread may read it, with no
@@ -25,4 +26,15 @@ public interface Snapshot extends ReadContext {
 
     /** Returns whether this snapshot holds the named share. */
     boolean holds(String share);
+
+    /** Returns the names of the shares that this snapshot holds. */
+    List<String> shares();
+
+    /**
+     * Returns a share of this snapshot, from which to get collections. A watcher can so read a share whose {@link
+     * Hawser#open} has not returned yet. This is no handle: it does not keep the share open, and closing it does nothing.
+     *
+     * @throws ShareNotOpenException if this snapshot does not hold it
+     */
+    Share share(String name);
 }

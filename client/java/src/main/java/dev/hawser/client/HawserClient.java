@@ -15,6 +15,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
 import dev.hawser.client.threads.ListenerFailures;
+import dev.hawser.client.transaction.Bodies;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -78,22 +79,49 @@ public final class HawserClient implements Hawser {
 
     @Override
     public List<Share> open(List<String> names) {
-        return await(() -> engine.questions.open(names, false));
+        return awaitOpening(names, false);
     }
 
     @Override
     public CompletableFuture<List<Share>> openAsync(List<String> names) {
-        return offLoop(engine.questions.open(names, false));
+        return startOpening(names, false);
     }
 
     @Override
     public List<Share> create(List<String> names) {
-        return await(() -> engine.questions.open(names, true));
+        return awaitOpening(names, true);
     }
 
     @Override
     public CompletableFuture<List<Share>> createAsync(List<String> names) {
-        return offLoop(engine.questions.open(names, true));
+        return startOpening(names, true);
+    }
+
+    private List<Share> awaitOpening(List<String> names, boolean create) {
+        requireMayBlock();
+        CompletableFuture<List<Share>> opening = engine.questions.open(names, create);
+        try {
+            return await(() -> opening);
+        } catch (UnavailableException perhapsInterrupted) {
+            closeOnArrival(opening);
+            throw perhapsInterrupted;
+        }
+    }
+
+    private CompletableFuture<List<Share>> startOpening(List<String> names, boolean create) {
+        CompletableFuture<List<Share>> opening = engine.questions.open(names, create);
+        CompletableFuture<List<Share>> result = offLoop(opening);
+        result.whenComplete((shares, cancelledOrFailed) -> {
+            if (cancelledOrFailed != null) {
+                closeOnArrival(opening);
+            }
+        });
+        return result;
+    }
+
+    /** Nobody else could close the shares of a caller who has stopped waiting. */
+    private static void closeOnArrival(CompletableFuture<List<Share>> abandoned) {
+        abandoned.thenAccept(shares -> shares.forEach(Share::close));
     }
 
     @Override
@@ -159,6 +187,15 @@ public final class HawserClient implements Hawser {
     @Override
     public Snapshot snapshot() {
         return engine.views.latest();
+    }
+
+    @Override
+    public <T extends @Nullable Object> T read(Function<Snapshot, T> block) {
+        if (Bodies.isInsideBody()) {
+            throw new IllegalStateException("Inside a transaction, read would see another snapshot, and the commit "
+                    + "would not be checked against it. Pass the transaction to the collection instead.");
+        }
+        return block.apply(snapshot());
     }
 
     @Override

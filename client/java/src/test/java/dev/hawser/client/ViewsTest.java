@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.InDoubtException;
 import dev.hawser.NoSuchShareException;
+import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.UnavailableException;
 import dev.hawser.kernel.objects.TxId;
@@ -94,6 +95,39 @@ class ViewsTest extends ClientStory {
     }
 
     @Test
+    void aShareStaysOpenUntilEveryHandleHasBeenClosed() {
+        Share second = done(client.openAsync(List.of("yard"))).get(0);
+
+        second.close();
+        second.close();
+        assertThat(client.snapshot().holds("yard")).isTrue();
+        assertThat(gateway.takeAll(ToGateway.Close.class)).isEmpty();
+
+        yard.close();
+        assertThat(client.snapshot().holds("yard")).isFalse();
+        assertThat(gateway.take(ToGateway.Close.class).share()).isEqualTo(YARD);
+    }
+
+    @Test
+    void aCancelledOpeningKeepsNoShareOpen() {
+        client.openAsync(List.of("yard")).cancel(false);
+        loop.settle();
+
+        yard.close();
+
+        assertThat(client.snapshot().holds("yard")).isFalse();
+    }
+
+    @Test
+    void aBodyMayNotReadAnotherSnapshot() {
+        var reading = client.transactAsync(tx -> client.read(snapshot -> read(snapshot, "yard", "slot")));
+        loop.settle();
+
+        assertThatThrownBy(reading::join).hasCauseInstanceOf(IllegalStateException.class);
+        assertNothingSubmitted();
+    }
+
+    @Test
     void aShareLeavesAtOnceAndComesBackOnlyWithItsNewCopy() {
         yard.close();
         assertThat(client.snapshot().holds("yard")).isFalse();
@@ -107,7 +141,7 @@ class ViewsTest extends ClientStory {
         gateway.send(new ToProcess.Opened(open.request(), List.of(YARD)));
         gateway.send(section(YARD, Section.Kind.FRESH_COPY, put("slot", "new")), end(102));
 
-        assertThat(done(reopening).get(1)).isSameAs(berth);
+        assertThat(done(reopening)).extracting(Share::name).containsExactly("yard", "berth");
         yard.close();
         assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("new");
         assertThat(read(client.snapshot(), "yard", "stale")).isEqualTo("absent");
@@ -122,7 +156,8 @@ class ViewsTest extends ClientStory {
         assertThat(reconnect().shares()).containsExactly(YARD, BERTH);
         gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(3)), end(101));
 
-        assertThat(done(first)).isEqualTo(done(second));
+        assertThat(done(first)).extracting(Share::name).containsExactly("gate");
+        assertThat(done(second)).extracting(Share::name).containsExactly("gate");
     }
 
     @Test

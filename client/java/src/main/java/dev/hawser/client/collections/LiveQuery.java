@@ -2,6 +2,8 @@ package dev.hawser.client.collections;
 
 import dev.hawser.Changes;
 import dev.hawser.InDoubtException;
+import dev.hawser.Share;
+import dev.hawser.ShareNotOpenException;
 import dev.hawser.Snapshot;
 import dev.hawser.Watcher;
 import dev.hawser.client.raw.RawSnapshot;
@@ -11,6 +13,7 @@ import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,6 +57,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         private final Map<String, Boolean> heldByShare = new HashMap<>();
         private final Map<String, ShareWriter> readsByShare = new HashMap<>();
         private final Thread owner = Thread.currentThread();
+        private volatile boolean listedShares;
         private volatile boolean stopped;
 
         /** Reads on other threads, as in a parallel stream, are not noted. The block then depends on everything. */
@@ -81,6 +85,22 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         }
 
         @Override
+        public List<String> shares() {
+            if (!stopped) {
+                listedShares = true;
+            }
+            return snapshot.shares();
+        }
+
+        @Override
+        public Share share(String name) {
+            if (!holds(name)) {
+                throw new ShareNotOpenException(name);
+            }
+            return snapshot.share(name);
+        }
+
+        @Override
         public long time() {
             return snapshot.time();
         }
@@ -104,6 +124,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
 
         boolean differsFrom(RawSnapshot later) {
             return readElsewhere
+                    || (listedShares && !later.shares().equals(snapshot.shares()))
                     || heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
                     || readsByShare.values().stream()
                             .anyMatch(reads ->

@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.ChangeSet;
+import dev.hawser.EntryChange;
 import dev.hawser.Index;
 import dev.hawser.ReadContext;
 import dev.hawser.Ref;
@@ -9,6 +10,7 @@ import dev.hawser.Transaction;
 import dev.hawser.Update;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
+import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKind;
@@ -123,6 +125,30 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     @Override
     public List<K> changedKeys(ChangeSet changes) {
         return changed(changes).stream().map(this::keyAt).toList();
+    }
+
+    @Override
+    public List<EntryChange<K, V>> changes(ChangeSet changes) {
+        return Raw.differences(changes, share(), keys.range()).stream()
+                .map(difference -> new EntryChange<K, V>(
+                        keyAt(difference.key()),
+                        decodeIfPresent(difference.before()),
+                        decodeIfPresent(difference.after())))
+                .toList();
+    }
+
+    @Override
+    public @Nullable String version(ReadContext context, K key) {
+        return ObjectVersions.of(reader(context).get(keys.keyOf(key)));
+    }
+
+    @Override
+    public void onlyIfVersion(Transaction tx, K key, @Nullable String version) {
+        ObjectVersions.require(writer(tx), keys.keyOf(key), version);
+    }
+
+    private @Nullable V decodeIfPresent(byte @Nullable [] object) {
+        return object == null ? null : mapper.decode(object);
     }
 
     K keyAt(Key stored) {

@@ -5,6 +5,8 @@ import dev.hawser.ReadContext;
 import dev.hawser.Transaction;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -28,6 +30,15 @@ public final class Raw {
         Set<Key> keys = new TreeSet<>();
         inside(changes, RawChanges.class).forEachKey(share, range, keys::add);
         return keys;
+    }
+
+    /** Returns the objects that differ in a range of a share, in key order. */
+    public static List<Difference> differences(ChangeSet changes, String share, KeyRange range) {
+        RawChanges raw = inside(changes, RawChanges.class);
+        return changedKeys(changes, share, range).stream()
+                .map(key -> raw.differenceAt(share, key))
+                .filter(difference -> !Arrays.equals(difference.before(), difference.after()))
+                .toList();
     }
 
     private static <T> T inside(Object outside, Class<T> type) {

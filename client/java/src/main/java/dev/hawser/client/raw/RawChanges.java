@@ -9,4 +9,7 @@ import java.util.function.Consumer;
 public interface RawChanges extends ChangeSet {
     /** Visits the changed keys that lie in a range of a share, in any order and perhaps more than once. */
     void forEachKey(String share, KeyRange range, Consumer<Key> visitor);
+
+    /** Returns the objects before and after the changes, for a key that {@link #forEachKey} has visited. */
+    Difference differenceAt(String share, Key key);
 }

@@ -51,6 +51,11 @@ public final class Bodies {
         this.door = calls.door;
     }
 
+    /** Tells whether the calling thread is running a transaction's body. */
+    public static boolean isInsideBody() {
+        return INSIDE_BODY.get()[0];
+    }
+
     /** Runs a transaction on the calling thread. */
     public <T extends @Nullable Object> Outcome<T> transact(TransactionOptions options, Function<Transaction, T> body) {
         return new BlockingCaller(options, body).await().outcomeOrThrow();

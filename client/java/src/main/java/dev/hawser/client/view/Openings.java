@@ -81,12 +81,11 @@ public final class Openings {
     }
 
     private void advance(Opening opening) {
-        View view = views.latest();
-        if (opening.distinct.stream().allMatch(view::holds)) {
+        List<Share> shares = views.handOut(opening.names);
+        if (shares != null) {
             opening.distinct.forEach(name -> Objects.requireNonNull(views.named(name)).handedOut = true);
             opening.end();
-            opening.result.complete(
-                    opening.names.stream().<Share>map(view::handle).toList());
+            opening.result.complete(shares);
             return;
         }
         List<String> lacking = opening.distinct.stream()

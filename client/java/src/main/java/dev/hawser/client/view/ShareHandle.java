@@ -1,26 +1,26 @@
 package dev.hawser.client.view;
 
-import dev.hawser.Share;
-import java.util.function.Consumer;
-
-/** One opening of a share. Opening it again after a close gives a new handle. */
-public final class ShareHandle implements Share {
+/**
+ * One stay of a share in the process, from its first opening until its last user closes it. Opening it again after that
+ * gives a new handle. The application never sees this: each of its calls gets a {@link CountedShare} of its own.
+ */
+public final class ShareHandle {
     private final int id;
     private final String name;
-    private final Consumer<ShareHandle> onClose;
     private volatile boolean closed;
 
-    ShareHandle(int id, String name, Consumer<ShareHandle> onClose) {
+    /** How many {@link CountedShare}s are open. Guarded by the lock of {@link Views}. */
+    long users;
+
+    ShareHandle(int id, String name) {
         this.id = id;
         this.name = name;
-        this.onClose = onClose;
     }
 
     public int id() {
         return id;
     }
 
-    @Override
     public String name() {
         return name;
     }
@@ -31,11 +31,6 @@ public final class ShareHandle implements Share {
 
     void markClosed() {
         closed = true;
-    }
-
-    @Override
-    public void close() {
-        onClose.accept(this);
     }
 
     @Override

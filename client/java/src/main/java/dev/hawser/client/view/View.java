@@ -1,9 +1,11 @@
 package dev.hawser.client.view;
 
+import dev.hawser.Share;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import java.time.Duration;
@@ -66,6 +68,11 @@ public final class View implements RawSnapshot {
         return new View(loop, layout, remaining, stamp);
     }
 
+    /** Returns a view of the same time that holds nothing. */
+    public View withoutShares() {
+        return of(List.of(), stamp);
+    }
+
     /** Returns this view less the shares that have been closed since it was made. */
     public View withoutClosedShares() {
         View view = this;
@@ -107,11 +114,23 @@ public final class View implements RawSnapshot {
         return slot < 0 ? null : copies[slot];
     }
 
+    /** Returns the object that the last commit shown has left at a key, even if a later one is in doubt. */
+    public byte @Nullable [] peek(String share, Key key) {
+        ShareCopy copy = find(share);
+        return copy == null ? null : copy.contents().get(key);
+    }
+
     /** Returns the handle of a share that this view holds. */
     public ShareHandle handle(String share) {
         return layout.handles.get(slotOf(share));
     }
 
+    @Override
+    public Share share(String name) {
+        return new CountedShare(reader(name).name(), () -> {});
+    }
+
+    @Override
     public List<String> shares() {
         return layout.handles.stream()
                 .map(ShareHandle::name)

@@ -2,6 +2,7 @@ package dev.hawser.client.view;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.Share;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.threads.Inbox;
@@ -200,7 +201,7 @@ public final class Views {
     void join(int id, String name) {
         LiveShare share = byName.get(name);
         if (share == null) {
-            share = new LiveShare(new ShareHandle(id, name, this::close), loop.nowMicros(), helper);
+            share = new LiveShare(new ShareHandle(id, name), loop.nowMicros(), helper);
             byId.put(id, share);
             byName.put(name, share);
         } else {
@@ -227,8 +228,25 @@ public final class Views {
         }
     }
 
-    private void close(ShareHandle handle) {
-        if (hide(handle)) {
+    /**
+     * Gives out a hold on each of the shares, or returns null if the view lacks one. The lock keeps the last user of a
+     * share from closing it between the look and the count.
+     */
+    synchronized @Nullable List<Share> handOut(List<String> names) {
+        if (!names.stream().allMatch(latest::holds)) {
+            return null;
+        }
+        List<Share> shares = new ArrayList<>();
+        for (String name : names) {
+            ShareHandle handle = latest.handle(name);
+            handle.users++;
+            shares.add(new CountedShare(name, () -> release(handle)));
+        }
+        return List.copyOf(shares);
+    }
+
+    private void release(ShareHandle handle) {
+        if (hideIfLastUser(handle)) {
             inbox.post(() -> {
                 LiveShare share = byId.get(handle.id());
                 if (share != null && share.handle.isClosed()) {
@@ -237,6 +255,10 @@ public final class Views {
                 }
             });
         }
+    }
+
+    private synchronized boolean hideIfLastUser(ShareHandle handle) {
+        return --handle.users == 0 && hide(handle);
     }
 
     private synchronized boolean hide(ShareHandle handle) {

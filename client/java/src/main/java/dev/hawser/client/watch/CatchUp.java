@@ -2,7 +2,9 @@ package dev.hawser.client.watch;
 
 import dev.hawser.Changes;
 import dev.hawser.Commit;
+import dev.hawser.Snapshot;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.Difference;
 import dev.hawser.client.raw.RawChanges;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.View;
@@ -13,14 +15,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** The difference between two views, worked out only when it is asked for. */
 final class CatchUp implements Changes, RawChanges {
-    private final @Nullable View before;
+    private final View before;
     private final View after;
 
-    CatchUp(@Nullable View before, View after) {
+    CatchUp(View before, View after) {
         this.before = before;
         this.after = after;
     }
@@ -34,6 +35,16 @@ final class CatchUp implements Changes, RawChanges {
     @Override
     public List<Commit> commits() {
         return List.of();
+    }
+
+    @Override
+    public Snapshot before() {
+        return before;
+    }
+
+    @Override
+    public Difference differenceAt(String share, Key key) {
+        return new Difference(key, before.peek(share, key), after.peek(share, key));
     }
 
     @Override
@@ -58,7 +69,7 @@ final class CatchUp implements Changes, RawChanges {
         if (newCopy == null) {
             return;
         }
-        ShareCopy oldCopy = before == null ? null : before.find(share);
+        ShareCopy oldCopy = before.find(share);
         Pages old = oldCopy == null ? Pages.EMPTY : oldCopy.pages();
         old.diff(newCopy.pages(), range, key -> key.isReserved() || visitor.test(key));
     }

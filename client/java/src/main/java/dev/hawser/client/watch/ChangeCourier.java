@@ -60,13 +60,14 @@ final class ChangeCourier extends Courier {
     Runnable takeNews() {
         // Shares may have been closed while the news waited for the executor.
         View view = Objects.requireNonNull(caughtUp != null ? caughtUp : newest).withoutClosedShares();
+        View before = seen == null ? view.withoutShares() : seen;
         Changes changes;
         boolean matters = true;
         if (caughtUp != null) {
-            changes = new CatchUp(seen, view);
+            changes = new CatchUp(before, view);
             caughtUp = null;
         } else {
-            changes = new LoggedChanges(trail, view);
+            changes = new LoggedChanges(before, trail, view);
             // A live query may have asked whether a share is held, so to it a closing is a change.
             matters = trail.touchesAShareOf(view) || watcher instanceof LiveQuery;
             trail = new Trail();

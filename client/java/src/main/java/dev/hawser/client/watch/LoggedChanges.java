@@ -2,6 +2,8 @@ package dev.hawser.client.watch;
 
 import dev.hawser.Changes;
 import dev.hawser.Commit;
+import dev.hawser.Snapshot;
+import dev.hawser.client.raw.Difference;
 import dev.hawser.client.raw.RawChanges;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
@@ -24,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** The commits between two views. Nothing is decoded until it is asked for. */
 final class LoggedChanges implements Changes, RawChanges {
     private final Trail trail;
+    private final View before;
     private final View view;
     private volatile @Nullable List<Commit> commits;
 
-    LoggedChanges(Trail trail, View view) {
+    LoggedChanges(View before, Trail trail, View view) {
+        this.before = before;
         this.trail = trail;
         this.view = view;
     }
@@ -48,6 +52,16 @@ final class LoggedChanges implements Changes, RawChanges {
     }
 
     @Override
+    public Snapshot before() {
+        return before;
+    }
+
+    @Override
+    public Difference differenceAt(String share, Key key) {
+        return new Difference(key, before.peek(share, key), view.peek(share, key));
+    }
+
+    @Override
     public Set<String> shares() {
         Set<String> shares = new LinkedHashSet<>();
         commits().forEach(commit -> shares.addAll(commit.shares()));
@@ -65,12 +79,13 @@ final class LoggedChanges implements Changes, RawChanges {
 
     /** Joins entries by id, not by time: a commit that was in doubt enters each share's log at a time of its own. */
     private List<Commit> merge() {
+        var replay = new Replay(before, trail);
         Map<TxId, LoggedCommit> byId = new LinkedHashMap<>();
         for (Trail.Stretch stretch : trail.stretches()) {
             if (view.holds(stretch.share())) {
                 stretch.forEachEntry(entry -> {
                     if (changesAnObject(entry)) {
-                        byId.computeIfAbsent(entry.id(), id -> new LoggedCommit(entry))
+                        byId.computeIfAbsent(entry.id(), id -> new LoggedCommit(entry, replay))
                                 .add(stretch.share(), entry);
                     }
                 });

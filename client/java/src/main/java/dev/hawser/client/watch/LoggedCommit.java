@@ -2,6 +2,7 @@ package dev.hawser.client.watch;
 
 import dev.hawser.Commit;
 import dev.hawser.TransactionId;
+import dev.hawser.client.raw.Difference;
 import dev.hawser.client.raw.RawChanges;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -20,9 +21,11 @@ final class LoggedCommit implements Commit, RawChanges {
     static final Comparator<LoggedCommit> ORDER = (a, b) -> LogEntry.ORDER.compare(a.earliest, b.earliest);
 
     private final List<Piece> pieces = new ArrayList<>(2);
+    private final Replay replay;
     private LogEntry earliest;
 
-    LoggedCommit(LogEntry any) {
+    LoggedCommit(LogEntry any, Replay replay) {
+        this.replay = replay;
         earliest = any;
     }
 
@@ -69,6 +72,11 @@ final class LoggedCommit implements Commit, RawChanges {
                 visitKeys(piece.entry, range, visitor);
             }
         }
+    }
+
+    @Override
+    public Difference differenceAt(String share, Key key) {
+        return replay.differenceAt(earliest.id(), share, key);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hawser.testkit.guide;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
+import dev.hawser.EntryChange;
 import dev.hawser.Hawser;
 import dev.hawser.Index;
 import dev.hawser.Outcome;
@@ -98,6 +99,47 @@ class SamplesTest {
 
         assertThat(firstRow).containsExactly(Map.entry("A-12", latest));
         assertThat(atMostThisStale).isPositive();
+    }
+
+    @Test
+    void watching() throws Exception {
+        BlockingQueue<String> shown = new LinkedBlockingQueue<>();
+
+        Subscription alerts = hawser.watch((snapshot, changes) -> {
+            for (EntryChange<String, Container> change : yard.changes(changes)) {
+                shown.add(change.key() + " had " + change.before() + ", and has " + change.after());
+            }
+        });
+
+        assertThat(shown.take()).startsWith("A-12 had null, and has Container[number=MSKU1");
+        hawser.run(tx -> yard.delete(tx, "A-12"));
+        assertThat(shown.take()).startsWith("A-12 had Container[number=MSKU1").endsWith("and has null");
+        alerts.close();
+    }
+
+    @Test
+    void closingOneHandle() {
+        String name = share.name();
+
+        try (Share mine = hawser.open(name)) {
+            System.out.println(mine.inspector().collections(hawser.snapshot()));
+        }
+
+        assertThat(hawser.snapshot().holds(name)).isTrue();
+    }
+
+    @Test
+    void savingAForm() throws Exception {
+        Snapshot snapshot = hawser.snapshot();
+        Container shown = yard.require(snapshot, "A-12");
+        String version = yard.version(snapshot, "A-12");
+
+        hawser.run(tx -> {
+            yard.onlyIfVersion(tx, "A-12", version);
+            yard.put(tx, "A-12", new Container(shown.number(), shown.status(), 22_500));
+        });
+
+        assertThat(yard.require(hawser.snapshot(), "A-12").weightKg()).isEqualTo(22_500);
     }
 
     @Test

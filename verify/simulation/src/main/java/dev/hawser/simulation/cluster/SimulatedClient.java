@@ -70,7 +70,13 @@ public final class SimulatedClient {
     /** Opens shares, and creates those that are missing. */
     public CompletableFuture<List<Share>> open(List<String> names) {
         return hawser.createAsync(names).thenApply(shares -> {
-            shares.forEach(share -> handles.put(share.name(), share));
+            for (Share share : shares) {
+                // One handle is kept for each share, so that closing it drops the copy.
+                Share earlier = handles.put(share.name(), share);
+                if (earlier != null) {
+                    earlier.close();
+                }
+            }
             open.addAll(names);
             return shares;
         });

@@ -54,7 +54,13 @@ public final class Witness {
     }
 
     void open(List<String> names) {
-        hawser.open(names).forEach(share -> everOpened.put(share.name(), share));
+        for (Share share : hawser.open(names)) {
+            // One handle is kept for each share, so that closing it drops the copy.
+            Share earlier = everOpened.put(share.name(), share);
+            if (earlier != null) {
+                earlier.close();
+            }
+        }
     }
 
     Share share(String name) {
