@@ -30,6 +30,18 @@ class ArchitectureTest {
     private static final String[] REPLICATION = {"dev.hawser.replication.."};
     private static final String[] SERVER = {"dev.hawser.server.."};
     private static final String HOST = "dev.hawser.server.host..";
+    private static final String SAFETY = "dev.hawser..safety..";
+
+    /** The record of the votes that the safety rules have given. */
+    private static final String LEDGER = "dev.hawser.server.store.ledger..";
+
+    private static final Pattern RULINGS = Pattern.compile(String.join(
+            "|",
+            ".*\\.Vote\\$\\w+\\.<init>.*",
+            ".*\\.store\\.log\\.(Batch|Command\\$(Validate|Commit|Abort|Raise))\\.<init>.*",
+            ".*\\.ClosedTimes\\.of\\(.*",
+            ".*\\.(ToLane\\$Fenced|Findings\\$Outcome)\\.<init>.*",
+            ".*\\.Ledger\\.(record|raise).*"));
 
     /** The API package, Connector and FileDisk are where a client and a replica meet the real world. */
     private static final DescribedPredicate<JavaClass> PROTOCOL_CODE = resideInAnyPackage(
@@ -102,6 +114,34 @@ class ArchitectureTest {
                 .areDeclaredInClassesThat(PROTOCOL_CODE)
                 .should()
                 .beFinal()
+                .check(HAWSER);
+    }
+
+    @Test
+    void safetyRulesHaveNoClockAndNoTunable() {
+        noClasses()
+                .that()
+                .resideInAPackage(SAFETY)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        ".*\\.(Loop|Timer|Micros|ClusterClock|GroupContext|Routes|\\w*Settings)|java\\.time\\..*|.*RandomGenerator")
+                .check(HAWSER);
+    }
+
+    /** Policy may ask for a no to be logged, and may suggest a time. All else that is here would let it break a promise. */
+    @Test
+    void onlySafetyRulesVoteFixATimeOrNameAnOutcome() {
+        noClasses()
+                .that(resideInAnyPackage(SERVER).and(DescribedPredicate.not(resideInAnyPackage(SAFETY, LEDGER))))
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "a vote, a decision, a batch's time, a closed time or an outcome is made, other than by decoding it",
+                        access -> RULINGS.matcher(access.getTarget().getFullName())
+                                        .matches()
+                                && !access.getTargetOwner()
+                                        .getName()
+                                        .startsWith(access.getOriginOwner().getName())))
                 .check(HAWSER);
     }
 

@@ -14,11 +14,11 @@ import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.AttemptId;
-import dev.hawser.server.store.state.Applier;
-import dev.hawser.server.store.state.Batch;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.GroupCheckpoint;
-import dev.hawser.server.store.state.GroupState;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.Applier;
+import dev.hawser.server.store.safety.GroupCheckpoint;
+import dev.hawser.server.store.safety.GroupState;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -93,7 +93,7 @@ class FormatsTest {
         return new Fingerprint()
                 .specimensOf(
                         "server.directory.group.Request",
-                        "server.store.state.Command",
+                        "server.store.log.Command",
                         "replication.checkpoint.CheckpointHeader")
                 .bytes(List.of(Batch.header(300, 200, new ByteWriter()).toArray()))
                 .bytes(feedAndCheckpointOfAGroup());

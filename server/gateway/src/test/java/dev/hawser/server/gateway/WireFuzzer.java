@@ -11,7 +11,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.store.state.ScriptedGroup;
+import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

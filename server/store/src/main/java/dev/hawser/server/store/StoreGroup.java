@@ -17,11 +17,11 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.feed.FeedTail;
 import dev.hawser.server.store.leader.Leader;
-import dev.hawser.server.store.state.Applier;
-import dev.hawser.server.store.state.Batch;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.GroupCheckpoint;
-import dev.hawser.server.store.state.GroupState;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.Applier;
+import dev.hawser.server.store.safety.GroupCheckpoint;
+import dev.hawser.server.store.safety.GroupState;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +138,7 @@ public final class StoreGroup {
         @Override
         public void apply(long index, byte[] command) {
             Batch batch = leader != null ? leader.inFlight() : Batch.decode(command);
-            invariant(batch.clock() == Batch.clockOf(command), "the batch at index %s is not the one proposed", index);
+            invariant(batch.stamp() == Batch.stampOf(command), "the batch at index %s is not the one proposed", index);
             Applier.Result result = Applier.apply(state, index, batch);
             context.clock().witness(state.last());
             tail.add(result.step(), context.nowMicros());

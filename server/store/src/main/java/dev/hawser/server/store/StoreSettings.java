@@ -10,6 +10,9 @@ import java.time.Duration;
  * @param longRetentionMicros how long a commit is kept that its sender has not acknowledged
  * @param deleteRetentionMicros how long deletes are remembered, and so how old a snapshot may be that reads an absence
  * @param parkAfterMicros how long an undecided attempt may hold back views
+ * @param askForVotesMicros how often a leader asks again for a missing vote. Its other waits for votes are multiples of this.
+ * @param waitForMarkMicros how long an attempt waits for a prepared one that is in its way, before it is denied
+ * @param lingerMicros how long a command that is in no hurry waits for a batch, and how often waits are looked at again
  * @param hotGapMicros how closely handoffs must follow each other for a key to count as hot
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
@@ -19,6 +22,9 @@ public record StoreSettings(
         long longRetentionMicros,
         long deleteRetentionMicros,
         long parkAfterMicros,
+        long askForVotesMicros,
+        long waitForMarkMicros,
+        long lingerMicros,
         long hotGapMicros,
         int feedTailBytes,
         int chunkBytes) {
@@ -29,6 +35,9 @@ public record StoreSettings(
             Micros.of(Duration.ofDays(1).plusMinutes(5)),
             Micros.ofSeconds(60),
             Micros.ofSeconds(2),
+            Micros.ofMillis(100),
+            Micros.ofMillis(50),
+            Micros.ofMillis(2),
             Micros.ofMillis(50),
             8 << 20,
             512 << 10);

@@ -114,6 +114,9 @@ public record Shape(
                 forgetful && dice.chance(0.4) ? 2 * shortMicros : usual.longRetentionMicros(),
                 millisBetween(dice, 300, 20_000),
                 millisBetween(dice, 10, 2_000),
+                usual.askForVotesMicros(),
+                usual.waitForMarkMicros(),
+                usual.lingerMicros(),
                 dice.chance(0.3) ? usual.hotGapMicros() : Micros.ofSeconds(2),
                 (int) dice.scaled(500, 200_000),
                 (int) dice.scaled(64, 8_000));

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,21 +148,24 @@ public final class Commits {
             expire(flight, request);
             return;
         }
-        Tally tally = flight.tally;
-        tally.count(voted.vote());
-        if (tally.isCommitted()) {
-            commit(flight);
-        } else if (tally.isDenied()) {
+        flight.tally.add(voted.group(), voted.vote());
+        if (voted.vote() instanceof Vote.No no) {
+            flight.noteDenial(no.denial());
+        }
+        OptionalLong time = flight.tally.commitTime(flight.groups);
+        if (time.isPresent()) {
+            commit(flight, time.getAsLong());
+        } else if (flight.tally.isDenied() && !flight.mayGetBetterReason()) {
             deny(flight);
-        } else if (tally.denial() != null) {
+        } else if (flight.tally.isDenied()) {
             flight.denyAtMicros = Math.min(flight.denyAtMicros, nowMicros + BETTER_REASON_MICROS);
         }
     }
 
-    private void commit(InFlight flight) {
+    private void commit(InFlight flight, long time) {
         forget(flight);
         counts.committed++;
-        var verdict = new Committed(flight.id.id(), flight.id.number(), flight.tally.time());
+        var verdict = new Committed(flight.id.id(), flight.id.number(), time);
         // A read-only attempt commits at its snapshot, a time that is the process's own and must go no further.
         if (flight.writes) {
             flight.from.caller().confirm(verdict);
@@ -173,7 +177,7 @@ public final class Commits {
     private void deny(InFlight flight) {
         forget(flight);
         counts.denied++;
-        Denial denial = Objects.requireNonNull(flight.tally.denial());
+        Denial denial = Objects.requireNonNull(flight.denial);
         flight.from.caller().send(new Denied(flight.id.id(), flight.id.number(), flight.rank, denial));
     }
 

@@ -1,10 +1,12 @@
 package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.safety.Tally;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,8 @@ final class InFlight {
     final long rank;
     final int bytes;
     final Committer from;
-    final Tally tally;
+    final Tally tally = new Tally();
+    final List<Integer> groups;
     final List<Request> requests;
 
     /** What to do about the attempt's turn once there is a verdict. */
@@ -33,6 +36,10 @@ final class InFlight {
     /** When to stop waiting for a better reason for its denial. */
     long denyAtMicros = Long.MAX_VALUE;
 
+    /** The most telling no so far. Any no is final; only the reason that is given may still change. */
+    @Nullable
+    Denial denial;
+
     InFlight(Attempt attempt, long rank, int bytes, Committer from, List<Request> requests, Runnable afterVerdict) {
         this.id = AttemptId.of(attempt);
         this.writes = !attempt.writesNothing();
@@ -41,7 +48,7 @@ final class InFlight {
         this.from = from;
         this.requests = requests;
         this.afterVerdict = afterVerdict;
-        this.tally = new Tally(requests.size());
+        this.groups = requests.stream().map(request -> request.group).toList();
     }
 
     /** Returns the request to the group, if its vote is still awaited. */
@@ -53,6 +60,31 @@ final class InFlight {
             }
         }
         return null;
+    }
+
+    void noteDenial(Denial another) {
+        if (denial == null || weight(another.reason()) > weight(denial.reason())) {
+            denial = another;
+        }
+    }
+
+    /** Tells whether some group that has not voted could give a better reason for the denial. */
+    boolean mayGetBetterReason() {
+        return denial != null
+                && weight(denial.reason()) < weight(Denial.Reason.CONFLICT)
+                && requests.stream().anyMatch(request -> request.awaited);
+    }
+
+    /**
+     * A guard may have failed only because the body went by a stale read in another group, and then it should run
+     * again. And a group that gave up says nothing of what the trouble was.
+     */
+    private static int weight(Denial.Reason reason) {
+        return switch (reason) {
+            case ABANDONED -> 0;
+            case GUARD_FAILED, OBJECT_TOO_LARGE, TOO_MUCH_WORK -> 1;
+            default -> 2;
+        };
     }
 
     /** What one group is asked. */

@@ -8,8 +8,9 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.Fenced;
+import dev.hawser.server.safety.Findings;
+import dev.hawser.server.safety.Findings.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,8 +18,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out what became of ids, by fencing each in the directory and then in every group. An outage can leave thousands
@@ -47,9 +49,6 @@ public final class Resolver {
     private final Deque<Inquiry> waiting = new ArrayDeque<>();
 
     private final Set<Inquiry> pursued = new LinkedHashSet<>();
-
-    /** The outcome of an id. The time is that of the commit, or 0. */
-    public record Outcome(Resolution resolution, long time) {}
 
     /** The adopter is 0 for a resolution. */
     private record Question(TxId id, long adopter) {}
@@ -88,7 +87,7 @@ public final class Resolver {
 
     public void leaderChanged(int group) {
         for (Inquiry inquiry : pursued) {
-            if (inquiry.unsettled.contains(group)) {
+            if (inquiry.awaited().contains(group)) {
                 inquiry.ask(group);
             }
         }
@@ -114,13 +113,9 @@ public final class Resolver {
     private final class Inquiry {
         final List<Answer<Outcome>> answers = new ArrayList<>(1);
 
-        /** The groups that have yet to give a final word. It is empty until the id is pursued. */
-        final TreeSet<Integer> unsettled = new TreeSet<>();
-
         private final TxId id;
         private final long adopter;
-        private int groupCount;
-        private boolean anyExpired;
+        private @Nullable Findings findings;
         private long startedAtMicros;
         private long askedAtMicros;
 
@@ -130,45 +125,36 @@ public final class Resolver {
         }
 
         void onFencedInDirectory(int groupCount) {
-            this.groupCount = groupCount;
+            findings = new Findings(groupCount, id.birth() < catalog.startTime());
             startedAtMicros = routes.loop().nowMicros();
             waiting.add(this);
             pursueMore();
         }
 
         void fenceGroups() {
-            // A backup holds the effects of commits, but no outcomes.
-            anyExpired = id.birth() < catalog.startTime();
-            for (int group = 1; group <= groupCount; group++) {
-                unsettled.add(group);
-            }
             startedAtMicros = routes.loop().nowMicros();
             askAll();
             concludeIfSettled();
         }
 
+        Set<Integer> awaited() {
+            return Objects.requireNonNull(findings).awaited();
+        }
+
         void take(Fenced fenced) {
-            if (fenced.finding() == ToLane.Finding.UNDECIDED || !unsettled.remove(fenced.group())) {
+            if (!pursued.contains(this) || !Objects.requireNonNull(findings).add(fenced)) {
                 return;
             }
-            if (fenced.finding() == ToLane.Finding.COMMITTED) {
-                conclude(new Outcome(Resolution.COMMITTED, fenced.time()));
-            } else if (fenced.finding() == ToLane.Finding.TAKEN) {
-                // Only an adopter hears this, and to it any answer but "nothing written" is a no.
-                conclude(new Outcome(Resolution.EXPIRED, 0));
-            } else {
-                anyExpired |= fenced.finding() == ToLane.Finding.EXPIRED;
-                if (adopter != 0 && fenced.group() == ARBITER) {
-                    askAll();
-                }
-                concludeIfSettled();
+            if (adopter != 0 && fenced.group() == ARBITER && findings.outcome() == null) {
+                askAll();
             }
+            concludeIfSettled();
         }
 
         void tick(long repeatMicros) {
             long nowMicros = routes.loop().nowMicros();
             if (nowMicros - startedAtMicros >= PATIENCE_MICROS) {
-                fail(new Problem(Problem.Code.UNAVAILABLE, "the outcome still depends on groups " + unsettled));
+                fail(new Problem(Problem.Code.UNAVAILABLE, "the outcome still depends on groups " + awaited()));
             } else if (nowMicros - askedAtMicros >= repeatMicros) {
                 askAll();
             }
@@ -176,24 +162,21 @@ public final class Resolver {
 
         private void askAll() {
             askedAtMicros = routes.loop().nowMicros();
-            unsettled.forEach(this::ask);
+            awaited().forEach(this::ask);
         }
 
         void ask(int group) {
-            if (adopter == 0 || group == ARBITER || !unsettled.contains(ARBITER)) {
+            if (adopter == 0 || group == ARBITER || !awaited().contains(ARBITER)) {
                 routes.send(group, new ToGroup.Fence(routes.lane(), id, adopter));
             }
         }
 
         private void concludeIfSettled() {
-            if (unsettled.isEmpty()) {
-                conclude(new Outcome(anyExpired ? Resolution.EXPIRED : Resolution.NOTHING_WRITTEN, 0));
+            Outcome outcome = Objects.requireNonNull(findings).outcome();
+            if (outcome != null) {
+                end();
+                answers.forEach(answer -> answer.accept(outcome));
             }
-        }
-
-        private void conclude(Outcome outcome) {
-            end();
-            answers.forEach(answer -> answer.accept(outcome));
         }
 
         private void end() {

@@ -1,7 +1,10 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.server.gateway.hub.Entries;
+import dev.hawser.server.gateway.hub.ShareWindow;
+import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -16,16 +19,37 @@ final class Frame {
     private long tailBytes;
     private boolean bulky;
 
-    Frame(long view) {
+    private Frame(long view) {
         this.view = view;
     }
 
-    void addBase(BasePiece piece) {
+    /** Makes the frame to a view. Each share gets its entries, after a net change or a fresh copy if the process needs one. */
+    static Frame of(Capture capture, long view, Counts counts) {
+        var frame = new Frame(view);
+        long oldView = capture.oldView();
+        for (Capture.Source source : capture.sourcesThrough(view)) {
+            ShareWindow window = source.window();
+            Entries entries = window.tail().through(view);
+            if (source.joining() || oldView < window.base().horizon()) {
+                counts.freshCopies++;
+                frame.addBase(BasePiece.freshCopy(source.share(), window.base()));
+            } else if (oldView < window.baseTime()) {
+                counts.netChanges++;
+                frame.addBase(BasePiece.netChange(source.share(), window.base(), oldView));
+            } else {
+                entries = entries.after(oldView);
+            }
+            frame.addTail(source.share(), entries);
+        }
+        return frame;
+    }
+
+    private void addBase(BasePiece piece) {
         pieces.add(piece);
         bulky = true;
     }
 
-    void addTail(int share, Entries entries) {
+    private void addTail(int share, Entries entries) {
         if (!entries.isEmpty()) {
             pieces.add(new TailPiece(share, entries));
             tailBytes += entries.byteCount() + SECTION_OVERHEAD_BYTES;

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.frames;
 
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.safety.Capture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ final class FrameMaker {
         if (!hurried && !onBeat && joins.isEmpty()) {
             return null;
         }
-        Capture capture = Capture.of(open, view);
+        Capture capture = Capture.of(open.shares(), view);
         if (capture == null) {
             return null;
         }
@@ -55,7 +56,7 @@ final class FrameMaker {
             open.wantIfPast(routes, capture.lowest());
             return null;
         }
-        Frame frame = capture.toFrame(open.size() == 0 ? viewWithoutShares(view) : capture.highest(), counts);
+        Frame frame = Frame.of(capture, open.size() == 0 ? viewWithoutShares(view) : capture.highest(), counts);
         if (onBeat && capture.newestEntry() > frame.view()) {
             fetchHeldBack(capture.newestEntry(), frame);
         }

@@ -9,6 +9,7 @@ import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -98,7 +99,7 @@ final class Joins {
     }
 
     private boolean admit(Join join, Capture capture, long namedRound) {
-        long needed = capture.tryJoin(join.shares, join.shares.latestAfter(Math.max(join.round, namedRound)));
+        long needed = capture.tryJoin(join.shares.shares(), join.shares.latestAfter(Math.max(join.round, namedRound)));
         if (needed == 0) {
             Arrays.stream(join.shares.shares()).forEach(open::add);
             outlet.send(new Opened(join.request, join.ids));

@@ -4,6 +4,7 @@ import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.safety.Capture;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,11 +80,7 @@ final class ShareSet {
 
     /** Returns the lowest closed time among the shares, or the highest of all times if there are none. */
     long closed() {
-        long closed = Long.MAX_VALUE;
-        for (OpenShare share : shares()) {
-            closed = Math.min(closed, share.tap().closed());
-        }
-        return closed;
+        return Capture.closedTimeOf(shares());
     }
 
     /** Returns the share with the lowest closed time. There must be one. */

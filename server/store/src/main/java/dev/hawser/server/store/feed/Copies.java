@@ -6,7 +6,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
-import dev.hawser.server.store.state.GroupState;
+import dev.hawser.server.store.safety.GroupState;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,6 @@
 package dev.hawser.server.store.feed;
 
-import dev.hawser.server.store.state.FeedStep;
+import dev.hawser.server.store.log.FeedStep;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -3,8 +3,8 @@ package dev.hawser.server.store.feed;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
-import dev.hawser.server.store.state.GroupState;
-import dev.hawser.server.store.state.Prepared;
+import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

@@ -2,18 +2,20 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.safety.Tally;
 import dev.hawser.server.store.GroupContext;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.Effort;
-import dev.hawser.server.store.state.GroupState;
-import dev.hawser.server.store.state.Obstacle;
-import dev.hawser.server.store.state.Validator;
+import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.Obstacle;
+import dev.hawser.server.store.safety.Effort;
+import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Validator;
+import dev.hawser.server.store.safety.Voter;
 import dev.hawser.server.store.turns.HotObjects;
 import dev.hawser.server.store.turns.Turns;
 import java.util.ArrayList;
@@ -26,21 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from gateways to the log and their votes back, giving way to older turns and waiting out marks. */
 final class Admission {
-    private static final long WAIT_MICROS = Micros.ofMillis(50);
-
-    /** An attempt on several groups holds views back while it waits, and two of them could wait for each other. */
-    private static final long WAIT_WITH_MARKS_MICROS = Micros.ofMillis(10);
-
-    /** After this, a group that was to vote last votes like any other, so that a silent partner is dealt with as usual. */
-    private static final long WAIT_FOR_VOTES_MICROS = Micros.ofMillis(200);
-
-    /** A no for the sake of a turn rides with the holder's attempt. A batch of its own would get in the holder's way. */
-    private static final long WAIT_FOR_HOLDER_MICROS = Micros.ofMillis(10);
 
     private final GroupContext context;
     private final GroupState state;
     private final Validator validator;
     private final Effort effort;
+    private final Voter voter;
     private final Batcher batcher;
     private final Turns turns;
     private final VoteExchange exchange;
@@ -52,12 +45,14 @@ final class Admission {
     Admission(
             GroupContext context,
             GroupState state,
+            Voter voter,
             Batcher batcher,
             Turns turns,
             VoteExchange exchange,
             HotObjects hotObjects) {
         this.context = context;
         this.state = state;
+        this.voter = voter;
         this.batcher = batcher;
         this.turns = turns;
         this.exchange = exchange;
@@ -89,11 +84,11 @@ final class Admission {
         if (request == null || votes == null) {
             return;
         }
-        request.othersProposal = votes.proposalOfAllOthers(request.groups);
+        request.othersVotes = votes;
         if (votes.isDenied()) {
             votingLast.remove(id);
-            batcher.logSoon(new Command.Deny(id, Denial.of(Denial.Reason.ABANDONED)), answering(request));
-        } else if (request.othersProposal > 0) {
+            batcher.log(new Command.Deny(id, Denial.of(Denial.Reason.ABANDONED)), Haste.LINGER, answering(request));
+        } else if (votes.proposalOfAllBut(context.group(), request.groups) > 0) {
             stopAwaitingVotes(request);
         }
     }
@@ -108,12 +103,9 @@ final class Admission {
         if (batcher.isFull()) {
             return;
         }
-        batcher.afterNextBatch(() -> {
-            Obstacle obstacle = effort.spendOn(attempt);
-            if (obstacle == null) {
-                obstacle = validator.validateReadOnly(attempt);
-            }
-            Vote vote = obstacle == null ? new Vote.Yes(attempt.snapshot()) : new Vote.No(obstacle.denial());
+        long indexAtArrival = state.index();
+        batcher.log(null, Haste.NEXT, unused -> {
+            Vote vote = voter.onReadOnly(attempt, indexAtArrival);
             context.courier().send(lane, new ToLane.Voted(AttemptId.of(attempt), context.group(), vote));
             turns.leave(attempt.id(), Integer.MAX_VALUE);
         });
@@ -123,7 +115,9 @@ final class Admission {
     void retryWaiting() {
         while (!votingLast.isEmpty()) {
             Request oldest = votingLast.values().iterator().next();
-            if (context.nowMicros() - oldest.waitingSinceMicros < WAIT_FOR_VOTES_MICROS) {
+            // After this the group votes like any other, so that a silent partner is dealt with as usual.
+            if (context.nowMicros() - oldest.waitingSinceMicros
+                    < 2 * context.settings().askForVotesMicros()) {
                 break;
             }
             stopAwaitingVotes(oldest);
@@ -153,23 +147,20 @@ final class Admission {
     private void admit(Request request) {
         Obstacle excess = effort.excessOf(request.attempt);
         if (excess != null) {
-            batcher.log(new Command.Deny(request.id, excess.denial()), answering(request));
+            batcher.log(new Command.Deny(request.id, excess.denial()), Haste.NEXT, answering(request));
             return;
         }
+        Command.Validate command =
+                voter.validation(request.groups, request.attempt, mayWait(request), request.othersVotes);
         boolean awaited = false;
         if (turns.concern(request.attempt)) {
-            if (turnedAway(request)) {
+            if (turnedAway(request, command.leavesMarks())) {
                 return;
             }
             awaited = turns.isAwaited(request.id.id());
             turns.handOn(request.id.id());
         }
-        var command = new Command.Validate(request.groups, request.attempt, mayWait(request), request.othersProposal);
-        if (awaited) {
-            batcher.logAtOnce(command, vote -> onApplied(request, vote));
-        } else {
-            batcher.log(command, vote -> onApplied(request, vote));
-        }
+        batcher.log(command, awaited ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
     }
 
     private void onApplied(Request request, @Nullable Vote vote) {
@@ -181,31 +172,29 @@ final class Admission {
     }
 
     /** Deals with an attempt on a contended share that should not enter the log now. */
-    private boolean turnedAway(Request request) {
+    private boolean turnedAway(Request request, boolean leavesMarks) {
         Vote earlier = state.voteOn(request.id);
         if (earlier != null) {
             answer(request, earlier);
             return true;
         }
-        Obstacle stale = validator.staleRead(request.attempt);
+        Vote.No stale = voter.unloggedNo(request.attempt);
         if (stale != null) {
-            // The one no that needs no record: with no vote so far and a read overwritten, no copy can ever pass.
-            answer(request, new Vote.No(stale.denial()));
+            answer(request, stale);
             if (request.hasPartners()) {
                 // A partner that misses this no would otherwise hold its views until the attempt was given up as lost.
-                batcher.logWithin(WAIT_FOR_HOLDER_MICROS, new Command.Deny(request.id, stale.denial()), unused -> {});
+                batcher.log(new Command.Deny(request.id, stale.denial()), Haste.LINGER, Batcher.Callback.NONE);
             }
             return true;
         }
-        Obstacle olderTurn = turns.holdOff(request.attempt, request.leavesMarks());
+        Obstacle olderTurn = turns.holdOff(request.attempt, leavesMarks);
         if (olderTurn == null) {
             return false;
         }
         if (olderTurn.passing() && mayWait(request)) {
             waiting.add(request);
         } else {
-            batcher.logWithin(
-                    WAIT_FOR_HOLDER_MICROS, new Command.Deny(request.id, olderTurn.denial()), answering(request));
+            batcher.log(new Command.Deny(request.id, olderTurn.denial()), Haste.LINGER, answering(request));
         }
         return true;
     }
@@ -214,9 +203,10 @@ final class Admission {
         return vote -> answer(request, Objects.requireNonNull(vote));
     }
 
+    /** An attempt on several groups gets less time, as it holds views back meanwhile, and two of them could wait for each other. */
     private boolean mayWait(Request request) {
-        return context.nowMicros() - request.waitingSinceMicros
-                < (request.hasPartners() ? WAIT_WITH_MARKS_MICROS : WAIT_MICROS);
+        long limitMicros = context.settings().waitForMarkMicros() / (request.hasPartners() ? 5 : 1);
+        return context.nowMicros() - request.waitingSinceMicros < limitMicros;
     }
 
     private void answer(Request request, Vote vote) {
@@ -237,7 +227,10 @@ final class Admission {
 
         Mailbox lane;
         long waitingSinceMicros;
-        long othersProposal;
+
+        /** The other groups' votes, if this one votes last. */
+        @Nullable
+        Tally othersVotes;
 
         Request(Mailbox lane, ToGroup.Validate message, long arrivedAtMicros) {
             this.lane = lane;
@@ -249,10 +242,6 @@ final class Admission {
 
         boolean hasPartners() {
             return groups.size() > 1;
-        }
-
-        boolean leavesMarks() {
-            return hasPartners() && othersProposal == 0;
         }
     }
 }

@@ -1,86 +1,94 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
-import dev.hawser.server.store.state.Batch;
-import dev.hawser.server.store.state.Command;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.Stamps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers commands into batches, and as a rule keeps one in flight. Whatever arrives during one round of replication rides
- * in the next, so batches grow with the load and no timer is on the path of a commit.
+ * Gathers commands into batches, and decides when each batch is proposed.
+ *
+ * <p>As a rule one batch is in flight. Whatever arrives during its round of replication rides in the next, so batches grow with the load
+ * and no timer is on the path of a commit. Each command says how soon it needs a batch ({@link Haste}), or else that it must wait until
+ * the stamps have reached some time.
  */
 final class Batcher {
     private static final int FULL_BATCH_BYTES = 1 << 20;
     private static final int MAX_QUEUED = 50_000;
+    private static final long NEVER = Long.MAX_VALUE;
 
-    /** How long something that is in no hurry waits for a batch that would go anyway. */
-    private static final long LINGER_MICROS = Micros.ofMillis(2);
+    /** How soon a command needs a batch. */
+    enum Haste {
+        /** Others queue behind it, so it gets a second batch without waiting for the one in flight. */
+        OVERTAKE,
+        /** It goes as soon as no batch is in flight. */
+        NEXT,
+        /** It waits a little for a batch that would go anyway, as one of its own would get in the way of more urgent ones. */
+        LINGER
+    }
 
     /** Hears that a command has been applied. */
     interface Callback {
+        Callback NONE = vote -> {};
+
         void onApplied(@Nullable Vote vote);
     }
 
-    /** A command, or with none, only the wish to hear when a later batch has been applied. */
+    /** A command, or with none, only a request to hear when a later batch has been applied. */
     private record Item(@Nullable Command command, Callback callback) {}
 
     /** A batch that has been proposed. */
-    private record Flight(Batch batch, List<Item> items, long proposedAtMicros) {}
+    private record Flight(List<Item> items, long proposedAtMicros) {}
 
-    /** A commit that is decided, at a time that the stamps have not reached. */
-    private record Due(long time, Item item) {}
+    /** An item that waits for the stamps to reach its time. */
+    private record Early(long time, Item item) {}
 
     private final GroupContext context;
     private final Replica replica;
     private final Stamps stamps;
-    private final PriorityQueue<Due> early = new PriorityQueue<>(Comparator.comparingLong(Due::time));
+    private final Margins margins;
+    private final PriorityQueue<Early> early = new PriorityQueue<>(Comparator.comparingLong(Early::time));
     private final Deque<Item> queued = new ArrayDeque<>();
     private final Deque<Flight> inFlight = new ArrayDeque<>();
     private final ByteWriter out = new ByteWriter();
-    private long leastStamp;
-    private long proposedClock;
-    private long wantedClock;
-    private long lastRoundMicros;
-    private boolean catchUpScheduled;
-    private boolean hurried;
-    private boolean overtaking;
+    private final long firstBatchAtMicros;
 
+    private long dueAtMicros = NEVER;
+    private boolean overtaking;
     private boolean proposalPosted;
-    private Timer linger = () -> {};
-    private long lingerUntilMicros = Long.MAX_VALUE;
+    private Timer timer = Timer.NONE;
+    private long timerAtMicros = NEVER;
+    private long proposedStamp;
+    private long lastRoundMicros;
     private boolean stopped;
 
-    Batcher(GroupContext context, Replica replica, Stamps stamps) {
-        this.stamps = stamps;
+    Batcher(GroupContext context, Replica replica, Stamps stamps, Margins margins) {
         this.context = context;
         this.replica = replica;
-    }
-
-    /** Proposes the first batch, with at least this stamp. It waits for the clock, which it would else pull forward. */
-    void start(long firstStamp) {
-        proposalPosted = true;
-        context.loop().schedule(Math.max(0, firstStamp - context.clock().now()), () -> {
-            leastStamp = Math.max(leastStamp, firstStamp);
-            propose();
-        });
+        this.stamps = stamps;
+        this.margins = margins;
+        // The first stamp may lie ahead of the clock. Using it at once would pull the cluster's time forward at each
+        // change of leader.
+        firstBatchAtMicros =
+                context.nowMicros() + Math.max(0, stamp() - context.clock().now());
     }
 
     boolean isFull() {
-        return queued.size() >= MAX_QUEUED;
+        return queued.size() + early.size() >= MAX_QUEUED;
     }
 
     /** Returns how long the latest batch took from being proposed to being applied. */
@@ -90,62 +98,42 @@ final class Batcher {
 
     /** Tells whether another batch is already due. */
     boolean isBusy() {
-        return hurried;
+        return dueAtMicros <= context.nowMicros();
     }
 
-    void log(Command command, Callback callback) {
+    /** Returns the stamp that a batch would get now. */
+    long stamp() {
+        return stamps.next(margins.stamp());
+    }
+
+    /** Returns the closed times that can be pledged now. */
+    ClosedTimes pledge() {
+        stamp();
+        return stamps.pledge();
+    }
+
+    /** Logs the command. With none, the callback still runs only once a batch that was proposed after this call has been applied. */
+    void log(@Nullable Command command, Haste haste, Callback callback) {
         queued.add(new Item(command, callback));
-        hurry();
+        long lingerMicros = haste == Haste.LINGER ? context.settings().lingerMicros() : 0;
+        dueAtMicros = Math.min(dueAtMicros, context.nowMicros() + lingerMicros);
+        overtaking |= haste == Haste.OVERTAKE;
+        plan();
     }
 
-    /** Logs a command that others queue behind, without waiting for the batch in flight. */
-    void logAtOnce(Command command, Callback callback) {
-        overtaking = true;
-        log(command, callback);
-    }
-
-    /** Logs a commit once the stamps reach its time. Sooner would drag them forward. */
-    void logAt(long time, Command command, Callback callback) {
-        noteComing(time);
-        if (isEarlyFor(time)) {
-            early.add(new Due(time, new Item(command, callback)));
-            catchUp();
-        } else {
-            log(command, callback);
-        }
-    }
-
-    boolean isEarlyFor(long time) {
-        return stamp() < time;
-    }
-
-    /** Logs the command with the next batch, but does not start one that a more urgent command would have to wait for. */
-    void logSoon(@Nullable Command command, Callback callback) {
-        logWithin(LINGER_MICROS, command, callback);
-    }
-
-    /** Logs the command with the next batch, and starts one only if none has gone in so long. */
-    void logWithin(long micros, @Nullable Command command, Callback callback) {
-        queued.add(new Item(command, callback));
-        long untilMicros = context.nowMicros() + micros;
-        if (untilMicros < lingerUntilMicros) {
-            linger.cancel();
-            linger = context.loop().schedule(micros, this::hurry);
-            lingerUntilMicros = untilMicros;
-        }
-    }
-
-    /** Runs the action once a batch proposed after this call is applied, which proves that this replica still led. */
-    void afterNextBatch(Runnable action) {
-        queued.add(new Item(null, vote -> action.run()));
-        hurry();
+    /** Logs the command once the stamps reach the time. Logging a commit before its time would drag them forward. */
+    void logAt(long time, @Nullable Command command, Callback callback) {
+        // This keeps the wait short however far behind this clock is, and yet lets no proposal pull the clock along.
+        context.clock().witness(time - margins.maxHeadroomMicros());
+        early.add(new Early(time, new Item(command, callback)));
+        plan();
     }
 
     /** Makes sure that a batch stamped with the time, or a later one, is on its way. */
     void reach(long time) {
-        noteComing(time);
-        wantedClock = Math.max(wantedClock, time);
-        catchUp();
+        if (time > proposedStamp && !isFull()) {
+            logAt(time, null, Callback.NONE);
+        }
     }
 
     /** Returns the attempts that are queued or in flight. */
@@ -161,79 +149,50 @@ final class Batcher {
         return attempts;
     }
 
-    /** Returns a time that no batch which is yet to be applied is stamped below. */
-    long nextStamp() {
-        return inFlight.isEmpty() ? stamp() : inFlight.element().batch().clock();
-    }
-
-    /** Returns the batch that is about to be applied, which spares the leader decoding its own bytes. */
-    Batch inFlight() {
-        return Objects.requireNonNull(inFlight.peek(), "a leader is given a batch that it did not propose")
-                .batch();
-    }
-
     /**
-     * Lands the oldest flight, and tells its commands their votes.
+     * Ends the oldest flight, and tells its commands their votes.
      *
-     * @param feed runs in between: the landing lets it pledge more, and votes should travel behind it
+     * @param feed runs in between, as more can be pledged once the flight has ended, and votes should travel behind the feed
      */
     void onApplied(List<@Nullable Vote> votes, Runnable feed) {
         Flight flight = inFlight.remove();
+        stamps.onApplied();
         feed.run();
         lastRoundMicros = context.nowMicros() - flight.proposedAtMicros();
-        stamps.onRound(lastRoundMicros);
+        margins.onRound(lastRoundMicros);
         Iterator<@Nullable Vote> nextVote = votes.iterator();
         for (Item item : flight.items()) {
             item.callback().onApplied(item.command() == null ? null : nextVote.next());
         }
-        if (hurried) {
-            hurry();
-        }
+        plan();
     }
 
     void stop() {
         stopped = true;
+        timer.cancel();
     }
 
-    /** Starts a batch if its stamp would reach a time that something waits for, or else looks again when it would. */
-    private void catchUp() {
-        long due = wantedClock > proposedClock ? wantedClock : Long.MAX_VALUE;
-        if (!early.isEmpty()) {
-            due = Math.min(due, early.element().time());
-        }
-        if (due == Long.MAX_VALUE) {
+    /** Has a batch proposed at the end of this turn of the loop if one is due, or else looks again when one will be. */
+    private void plan() {
+        if (stopped || proposalPosted || inFlight.size() > (overtaking ? 1 : 0)) {
             return;
         }
-        long waitMicros = due - stamp();
-        if (waitMicros <= 0) {
-            hurry();
-        } else if (!catchUpScheduled) {
-            catchUpScheduled = true;
-            context.loop().schedule(Math.min(waitMicros, LINGER_MICROS), () -> {
-                catchUpScheduled = false;
-                if (!stopped) {
-                    catchUp();
-                }
-            });
+        long now = context.nowMicros();
+        long atMicros = dueAtMicros;
+        if (!early.isEmpty()) {
+            atMicros = Math.min(atMicros, now + early.element().time() - stamp());
         }
-    }
-
-    /** Keeps the wait for a time short however far behind this clock is, yet lets no proposal pull the clock along. */
-    private void noteComing(long time) {
-        context.clock().witness(time - Stamps.MAX_HEADROOM_MICROS);
-    }
-
-    /** Never falls, as {@link Pledges} rest on it. */
-    private long stamp() {
-        leastStamp = Math.max(leastStamp, stamps.stamp());
-        return leastStamp;
-    }
-
-    private void hurry() {
-        hurried = true;
-        if (inFlight.size() <= (overtaking ? 1 : 0) && !proposalPosted) {
+        atMicros = Math.max(atMicros, firstBatchAtMicros);
+        if (atMicros <= now) {
             proposalPosted = true;
             context.loop().execute(this::propose);
+        } else if (atMicros < timerAtMicros) {
+            timer.cancel();
+            timerAtMicros = atMicros;
+            timer = context.loop().schedule(atMicros - now, () -> {
+                timerAtMicros = NEVER;
+                plan();
+            });
         }
     }
 
@@ -242,16 +201,13 @@ final class Batcher {
         if (stopped) {
             return;
         }
-        // Left running, it would cut short the wait of whatever lingers next.
-        linger.cancel();
-        lingerUntilMicros = Long.MAX_VALUE;
-        proposedClock = stamp();
-        while (!early.isEmpty() && early.element().time() <= proposedClock) {
+        proposedStamp = stamp();
+        while (!early.isEmpty() && early.element().time() <= proposedStamp) {
             queued.add(early.remove().item());
         }
-        var batch = new Batch(proposedClock, stamps.proposal(), new ArrayList<>());
+        Batch batch = stamps.startBatch(margins.proposal());
         List<Item> items = new ArrayList<>();
-        Batch.header(batch.clock(), batch.earliestProposal(), out);
+        Batch.header(batch.stamp(), batch.earliestProposal(), out);
         while (!queued.isEmpty() && out.size() < FULL_BATCH_BYTES) {
             Item item = queued.remove();
             items.add(item);
@@ -260,10 +216,9 @@ final class Batcher {
                 item.command().write(out);
             }
         }
-        hurried = !queued.isEmpty();
-        inFlight.add(new Flight(batch, items, context.nowMicros()));
-        replica.propose(out.takeArray());
+        dueAtMicros = queued.isEmpty() ? NEVER : context.nowMicros();
         overtaking = false;
-        catchUp();
+        inFlight.add(new Flight(items, context.nowMicros()));
+        replica.propose(out.takeArray());
     }
 }

@@ -5,8 +5,10 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.GroupContext;
@@ -15,10 +17,13 @@ import dev.hawser.server.store.feed.Copies;
 import dev.hawser.server.store.feed.FeedTail;
 import dev.hawser.server.store.feed.Feeds;
 import dev.hawser.server.store.feed.LatestTimes;
-import dev.hawser.server.store.state.Applier;
-import dev.hawser.server.store.state.Batch;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.GroupState;
+import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.Applier;
+import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Stamps;
+import dev.hawser.server.store.safety.Voter;
 import dev.hawser.server.store.turns.HotKeys;
 import dev.hawser.server.store.turns.HotObjects;
 import dev.hawser.server.store.turns.Turns;
@@ -29,8 +34,6 @@ import java.util.Set;
 
 /** One term of leading a group: it hands each message to the part whose job it is, and keeps those parts' time. */
 public final class Leader {
-    private static final long CHASE_PERIOD_MICROS = Micros.ofMillis(10);
-    private static final long RECHECK_MICROS = Micros.ofMillis(2);
     private static final long IDLE_TICK_MICROS = Micros.ofSeconds(1);
     private static final long HOT_HALF_LIFE_MICROS = Micros.ofSeconds(5);
 
@@ -42,14 +45,14 @@ public final class Leader {
     private final GroupContext context;
     private final GroupState state;
     private final int term;
-    private final Stamps stamps;
+    private final Margins margins;
     private final Batcher batcher;
     private final VoteExchange exchange;
     private final Turns turns;
     private final HotObjects hotObjects = new HotObjects();
     private final HotKeys hotKeys;
     private final Admission admission;
-    private final Pledges pledges;
+    private final Stamps stamps;
     private final Feeds feeds;
     private final Copies copies;
     private final LatestTimes latestTimes;
@@ -65,14 +68,15 @@ public final class Leader {
         this.context = context;
         this.state = state;
         this.term = term;
-        stamps = new Stamps(context::nowMicros, context.clock());
-        batcher = new Batcher(context, replica, stamps);
-        exchange = new VoteExchange(context, state, batcher, stamps);
+        margins = new Margins(context::nowMicros, context.clock());
+        stamps = new Stamps(state);
+        batcher = new Batcher(context, replica, stamps, margins);
+        var voter = new Voter(context.group(), state);
+        exchange = new VoteExchange(context, state, voter, batcher, margins);
         turns = new Turns(state, new TurnsHost());
         hotKeys = new HotKeys(context.settings().hotGapMicros());
-        admission = new Admission(context, state, batcher, turns, exchange, hotObjects);
-        pledges = new Pledges(context, state, batcher);
-        feeds = new Feeds(context, state, tail, pledges::closed);
+        admission = new Admission(context, state, voter, batcher, turns, exchange, hotObjects);
+        feeds = new Feeds(context, state, tail, batcher::pledge);
         copies = new Copies(context, state);
         latestTimes = new LatestTimes(context, state);
         forgetting = new Forgetting(context, state, replica);
@@ -81,7 +85,7 @@ public final class Leader {
     public void start() {
         Loop loop = context.loop();
         onStop.add(loop.every(Leaders.ANNOUNCE_PERIOD_MICROS, this::keepHouse)::cancel);
-        onStop.add(loop.every(CHASE_PERIOD_MICROS, exchange::chase)::cancel);
+        onStop.add(loop.every(exchange.chasePeriodMicros(), exchange::chase)::cancel);
         onStop.add(loop.every(HOT_HALF_LIFE_MICROS, hotObjects::halve)::cancel);
         onStop.add(context.leaders().onChange(loop, group -> {
             if (!stopped) {
@@ -89,7 +93,7 @@ public final class Leader {
             }
         }));
         forgotAtMicros = context.nowMicros();
-        batcher.start(pledges.limit());
+        batcher.log(null, Haste.NEXT, Batcher.Callback.NONE);
         announce();
     }
 
@@ -111,7 +115,7 @@ public final class Leader {
             exchange.onBallot(server, ballot);
             admission.onBallot(ballot.attempt());
         } else if (message instanceof ToGroup.Want want) {
-            pledges.onWant(want);
+            onWant(want);
         } else if (message instanceof ToGroup.QueueForTurn request) {
             if (turns.queue(lane(server, request.lane()), request)) {
                 hotObjects.queued(request);
@@ -128,7 +132,7 @@ public final class Leader {
             feeds.onFollow(server, follow);
         } else if (message instanceof ToGroup.AskLatest ask) {
             if (!batcher.isFull()) {
-                batcher.logSoon(null, unused -> latestTimes.onConfirmed(server, ask.round()));
+                batcher.log(null, Haste.LINGER, unused -> latestTimes.onConfirmed(server, ask.round()));
             }
         } else if (message instanceof ToGroup.AskCopy ask) {
             copies.onAsk(server, ask);
@@ -139,7 +143,7 @@ public final class Leader {
 
     /** Returns the batch that the log is about to hand back. */
     public Batch inFlight() {
-        return batcher.inFlight();
+        return stamps.oldestInFlight();
     }
 
     public void onApplied(Applier.Result result) {
@@ -159,11 +163,27 @@ public final class Leader {
         return hotObjects.hottest(limit);
     }
 
+    /** Closes a time that a view waits for: by a pledge if one reaches so far, or else by a batch. */
+    private void onWant(ToGroup.Want want) {
+        if (want.time() <= state.last()) {
+            return;
+        }
+        if (want.time() > Math.min(stamps.pledgeLimit(), batcher.stamp())) {
+            batcher.reach(want.time());
+            return;
+        }
+        ClosedTimes closed = batcher.pledge();
+        // If not, a batch with an earlier stamp is in flight, and its feed will bring the pledge.
+        if (closed.last() >= want.time()) {
+            context.sendToHub(want.gateway(), new ToHub.Pledge(context.group(), state.index(), closed));
+        }
+    }
+
     /** Lanes repeat what is not answered, so logging each repeat would feed the very delay that causes them. */
     private void fence(Mailbox lane, TxId id, long adopter) {
         var request = new FenceRequest(lane, id, adopter);
         if (!batcher.isFull() && fencing.size() < MAX_FENCING && fencing.add(request)) {
-            batcher.log(adopter == 0 ? new Command.Fence(id) : new Command.Adopt(id, adopter), unused -> {
+            batcher.log(adopter == 0 ? new Command.Fence(id) : new Command.Adopt(id, adopter), Haste.NEXT, unused -> {
                 fencing.remove(request);
                 context.courier().send(lane, state.findingOn(id, adopter, context.group()));
             });
@@ -194,7 +214,7 @@ public final class Leader {
     private void recheckSoon() {
         if (!recheckScheduled && (admission.hasWaiting() || turns.needsRecheck())) {
             recheckScheduled = true;
-            context.loop().schedule(RECHECK_MICROS, () -> {
+            context.loop().schedule(context.settings().lingerMicros(), () -> {
                 recheckScheduled = false;
                 if (!stopped) {
                     recheck();
@@ -216,7 +236,7 @@ public final class Leader {
 
     private void forget() {
         forgotAtMicros = context.nowMicros();
-        batcher.logSoon(forgetting.next(), unused -> {});
+        batcher.log(forgetting.next(), Haste.LINGER, Batcher.Callback.NONE);
     }
 
     private void announce() {
@@ -244,7 +264,7 @@ public final class Leader {
 
         @Override
         public void onLongQueue() {
-            stamps.onLongQueue();
+            margins.onLongQueue();
         }
 
         @Override

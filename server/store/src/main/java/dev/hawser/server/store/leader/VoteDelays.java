@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.kernel.runtime.Micros;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,13 +10,19 @@ import java.util.Map;
  * working off a backlog would get several times the messages, and so stay late.
  */
 final class VoteDelays {
-    private static final long LEAST_PATIENCE_MICROS = Micros.ofMillis(15);
-    private static final long MOST_PATIENCE_MICROS = Micros.ofMillis(250);
 
     /** Votes come a batch at a time, each batch's with much the same delay, so the memory must span several. */
     private static final int SMOOTHING = 64;
 
     private final Map<Integer, Usual> byGroup = new HashMap<>();
+    private final long leastMicros;
+    private final long mostMicros;
+
+    /** Takes the bounds of the patience. */
+    VoteDelays(long leastMicros, long mostMicros) {
+        this.leastMicros = leastMicros;
+        this.mostMicros = mostMicros;
+    }
 
     private static final class Usual {
         long meanMicros;
@@ -27,7 +32,7 @@ final class VoteDelays {
     /** Notes that a group's vote has come by the direct way, so long after this group began to wait. */
     void onVote(int group, long waitedMicros) {
         Usual usual = byGroup.computeIfAbsent(group, unused -> new Usual());
-        long errorMicros = Math.min(waitedMicros, MOST_PATIENCE_MICROS) - usual.meanMicros;
+        long errorMicros = Math.min(waitedMicros, mostMicros) - usual.meanMicros;
         usual.meanMicros += errorMicros / SMOOTHING;
         usual.deviationMicros += (Math.abs(errorMicros) - usual.deviationMicros) / SMOOTHING;
     }
@@ -40,6 +45,6 @@ final class VoteDelays {
         Usual usual = byGroup.get(group);
         long usualMicros = usual == null ? 0 : 2 * usual.meanMicros + 4 * usual.deviationMicros;
         long likelyMicros = Math.max(usualMicros, 2 * ownRoundMicros);
-        return Math.max(LEAST_PATIENCE_MICROS, Math.min(likelyMicros, MOST_PATIENCE_MICROS));
+        return Math.max(leastMicros, Math.min(likelyMicros, mostMicros));
     }
 }

@@ -1,15 +1,17 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.safety.Tally;
 import dev.hawser.server.store.GroupContext;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.GroupState;
-import dev.hawser.server.store.state.Prepared;
+import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Prepared;
+import dev.hawser.server.store.safety.Voter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,32 +24,29 @@ import org.jspecify.annotations.Nullable;
  * each group reaches the same decision from the same durable votes, and keeps asking until it has them.
  */
 final class VoteExchange {
-    private static final long ASK_PERIOD_MICROS = Micros.ofMillis(100);
-    private static final long PARKED_ASK_PERIOD_MICROS = Micros.ofMillis(500);
-    private static final int MAX_TALLIES = 200_000;
-
-    /** How long a large part may take to get here after the votes on the small ones. */
-    private static final long PATIENCE_MICROS = Micros.ofMillis(600);
-
-    /** After a failover the askers have waited long already, and a living gateway resends at once. */
-    private static final long NEW_LEADER_PATIENCE_MICROS = Micros.ofMillis(80);
+    private static final int MAX_EXCHANGES = 200_000;
 
     private final GroupContext context;
     private final GroupState state;
     private final Batcher batcher;
-    private final Stamps stamps;
+    private final Margins margins;
     private final long leadingSinceMicros;
-    private final VoteDelays delays = new VoteDelays();
-    private final Map<AttemptId, Tally> tallies = new LinkedHashMap<>();
+    private final Voter voter;
+    private final long askMicros;
+    private final VoteDelays delays;
+    private final Map<AttemptId, Exchange> exchanges = new LinkedHashMap<>();
 
-    VoteExchange(GroupContext context, GroupState state, Batcher batcher, Stamps stamps) {
-        this.stamps = stamps;
+    VoteExchange(GroupContext context, GroupState state, Voter voter, Batcher batcher, Margins margins) {
+        this.margins = margins;
         this.context = context;
         this.state = state;
+        this.voter = voter;
+        askMicros = context.settings().askForVotesMicros();
+        delays = new VoteDelays(askMicros * 3 / 20, askMicros * 5 / 2);
         this.batcher = batcher;
         leadingSinceMicros = context.nowMicros();
         for (Prepared inherited : state.undecided().all()) {
-            ask(inherited, tallyOf(inherited.id()));
+            ask(inherited, exchangeOn(inherited.id()));
         }
     }
 
@@ -58,24 +57,30 @@ final class VoteExchange {
             }
         }
         if (state.undecided().get(attempt) != null) {
-            Tally tally = tallyOf(attempt);
-            tally.votedAtMicros = context.nowMicros();
-            decideIfReady(attempt, tally);
+            Exchange exchange = exchangeOn(attempt);
+            exchange.votedAtMicros = context.nowMicros();
+            decideIfReady(attempt, exchange);
         } else if (vote instanceof Vote.Committed) {
-            tallies.remove(attempt);
+            exchanges.remove(attempt);
         }
     }
 
     /** Returns the votes that have come in on the attempt, if any have. */
     @Nullable
     Tally votesOn(AttemptId attempt) {
-        return tallies.get(attempt);
+        Exchange exchange = exchanges.get(attempt);
+        return exchange == null ? null : exchange.tally;
+    }
+
+    /** Returns how often {@link #chase} should be called. */
+    long chasePeriodMicros() {
+        return askMicros / 10;
     }
 
     void onBallot(int server, ToGroup.Ballot ballot) {
-        Tally tally = tallies.get(ballot.attempt());
-        if (tally != null && !ballot.asking() && !tally.yeses().contains(ballot.group())) {
-            delays.onVote(ballot.group(), context.nowMicros() - tally.startedAtMicros);
+        Exchange exchange = exchanges.get(ballot.attempt());
+        if (exchange != null && !ballot.asking() && !exchange.tally.hasYesFrom(ballot.group())) {
+            delays.onVote(ballot.group(), context.nowMicros() - exchange.startedAtMicros);
         }
         // A new leader's questions can overtake the news that it leads.
         take(ballot, answer -> context.courier().send(new Mailbox(server, Mailbox.Kind.GROUP, ballot.group()), answer));
@@ -99,19 +104,19 @@ final class VoteExchange {
             answer.accept(new ToGroup.Ballot(attempt, context.group(), own, false));
         }
         boolean finished = own != null && !(own instanceof Vote.Yes);
-        if (finished || (tallies.size() >= MAX_TALLIES && !tallies.containsKey(attempt))) {
+        if (finished || (exchanges.size() >= MAX_EXCHANGES && !exchanges.containsKey(attempt))) {
             return;
         }
-        Tally tally = tallyOf(attempt);
-        tally.add(ballot.group(), ballot.vote());
-        tally.askedByOthers |= ballot.asking();
-        decideIfReady(attempt, tally);
+        Exchange exchange = exchangeOn(attempt);
+        exchange.tally.add(ballot.group(), ballot.vote());
+        exchange.askedByOthers |= ballot.asking();
+        decideIfReady(attempt, exchange);
     }
 
     void onNewLeaderOf(int group) {
         for (Prepared prepared : state.undecided().all()) {
             if (prepared.groups().contains(group)) {
-                ask(prepared, tallyOf(prepared.id()));
+                ask(prepared, exchangeOn(prepared.id()));
             }
         }
     }
@@ -119,45 +124,44 @@ final class VoteExchange {
     /** Chases missing votes, parks what has waited too long, and gives up on attempts that never came. */
     void chase() {
         long now = context.nowMicros();
-        tallies.entrySet().removeIf(entry -> {
+        exchanges.entrySet().removeIf(entry -> {
             Prepared prepared = state.undecided().get(entry.getKey());
-            Tally tally = entry.getValue();
-            if (tally.closing) {
+            Exchange exchange = entry.getValue();
+            if (exchange.closing) {
                 return false;
             }
             if (prepared != null) {
-                chase(prepared, tally, now);
+                chase(prepared, exchange, now);
                 return false;
             }
-            if (now - tally.startedAtMicros < patienceMicros(entry.getKey(), tally)) {
+            if (now - exchange.startedAtMicros < patienceMicros(entry.getKey(), exchange)) {
                 return false;
             }
-            if (tally.askedByOthers) {
-                abandon(entry.getKey(), tally);
+            if (exchange.askedByOthers) {
+                abandon(entry.getKey(), exchange);
             }
-            return !tally.askedByOthers;
+            return !exchange.askedByOthers;
         });
     }
 
-    private void chase(Prepared prepared, Tally tally, long now) {
-        long patienceMicros = votePatienceMicros(prepared, tally);
-        long repeatMicros =
-                prepared.isParked() ? PARKED_ASK_PERIOD_MICROS : Math.max(ASK_PERIOD_MICROS, patienceMicros);
-        long askPeriodMicros = tally.asked ? repeatMicros : patienceMicros;
-        if (now - tally.askedAtMicros >= askPeriodMicros) {
-            ask(prepared, tally);
+    private void chase(Prepared prepared, Exchange exchange, long now) {
+        long patienceMicros = votePatienceMicros(prepared, exchange);
+        long repeatMicros = prepared.isParked() ? 5 * askMicros : Math.max(askMicros, patienceMicros);
+        long askPeriodMicros = exchange.asked ? repeatMicros : patienceMicros;
+        if (now - exchange.askedAtMicros >= askPeriodMicros) {
+            ask(prepared, exchange);
         }
-        if (!prepared.isParked() && !tally.parking && isOverdue(prepared, tally, now)) {
-            tally.parking = true;
-            batcher.log(new Command.Park(prepared.id()), unused -> {});
+        if (!prepared.isParked() && !exchange.parking && isOverdue(prepared, exchange, now)) {
+            exchange.parking = true;
+            batcher.log(new Command.Park(prepared.id()), Haste.NEXT, Batcher.Callback.NONE);
         }
     }
 
     /** Returns the least patience with any group whose vote is missing. */
-    private long votePatienceMicros(Prepared prepared, Tally tally) {
-        long least = PARKED_ASK_PERIOD_MICROS;
+    private long votePatienceMicros(Prepared prepared, Exchange exchange) {
+        long least = 5 * askMicros;
         for (int group : prepared.groups()) {
-            if (group != context.group() && !tally.yeses().contains(group)) {
+            if (group != context.group() && !exchange.tally.hasYesFrom(group)) {
                 least = Math.min(least, delays.patienceMicros(group, batcher.lastRoundMicros()));
             }
         }
@@ -168,44 +172,47 @@ final class VoteExchange {
      * Goes by cluster time, so that the wait does not begin again under each new leader. That can leap, so this leader
      * must also have given the others one chance to answer.
      */
-    private boolean isOverdue(Prepared prepared, Tally tally, long now) {
+    private boolean isOverdue(Prepared prepared, Exchange exchange, long now) {
         long parkAfterMicros = context.settings().parkAfterMicros();
         return context.clock().now() - prepared.proposal() >= parkAfterMicros
-                && now - tally.startedAtMicros >= Math.min(parkAfterMicros, ASK_PERIOD_MICROS);
+                && now - exchange.startedAtMicros >= Math.min(parkAfterMicros, askMicros);
     }
 
-    private long patienceMicros(AttemptId attempt, Tally tally) {
-        if (tally.askedByOthers && tally.startedAtMicros - leadingSinceMicros < PATIENCE_MICROS) {
-            return NEW_LEADER_PATIENCE_MICROS;
+    /** Returns how long an attempt that others ask about may take to get here, before this group votes no on it. */
+    private long patienceMicros(AttemptId attempt, Exchange exchange) {
+        long forLargePartMicros = 6 * askMicros;
+        if (exchange.askedByOthers && exchange.startedAtMicros - leadingSinceMicros < forLargePartMicros) {
+            // After a failover the askers have waited long already, and a living gateway resends at once.
+            return askMicros * 4 / 5;
         }
         // A transaction that is too large for the patience gets more of it with each attempt, and so gets through.
-        return PATIENCE_MICROS * Math.min(attempt.ordinal(), 5);
+        return forLargePartMicros * Math.min(attempt.ordinal(), 5);
     }
 
     /** Logs a no, unless the attempt slips in first. Then tells those who wait. */
-    private void abandon(AttemptId attempt, Tally tally) {
-        tally.closing = true;
-        batcher.log(new Command.Deny(attempt, Denial.of(Denial.Reason.ABANDONED)), vote -> {
-            tally.closing = false;
+    private void abandon(AttemptId attempt, Exchange exchange) {
+        exchange.closing = true;
+        batcher.log(new Command.Deny(attempt, Denial.of(Denial.Reason.ABANDONED)), Haste.NEXT, vote -> {
+            exchange.closing = false;
             if (state.undecided().get(attempt) != null) {
-                decideIfReady(attempt, tally);
+                decideIfReady(attempt, exchange);
                 return;
             }
-            tallies.remove(attempt);
+            exchanges.remove(attempt);
             var ballot = new ToGroup.Ballot(attempt, context.group(), Objects.requireNonNull(vote), false);
-            tally.yeses().forEach(group -> context.sendToGroup(group, ballot));
+            exchange.tally.yeses().forEach(group -> context.sendToGroup(group, ballot));
         });
     }
 
-    private void ask(Prepared prepared, Tally tally) {
-        tally.asked = true;
-        tally.askedAtMicros = context.nowMicros();
-        var ballot = new ToGroup.Ballot(prepared.id(), context.group(), new Vote.Yes(prepared.proposal()), true);
+    private void ask(Prepared prepared, Exchange exchange) {
+        exchange.asked = true;
+        exchange.askedAtMicros = context.nowMicros();
+        var ballot = new ToGroup.Ballot(prepared.id(), context.group(), prepared.vote(), true);
         for (int group : prepared.groups()) {
             // One that has voted is asked again too: it may have heard from a group that cannot be reached from here.
             if (group != context.group()) {
                 context.sendToGroup(group, ballot);
-                if (!tally.yeses().contains(group)) {
+                if (!exchange.tally.hasYesFrom(group)) {
                     sendByDetour(group, ballot);
                 }
             }
@@ -223,25 +230,45 @@ final class VoteExchange {
         }
     }
 
-    private void decideIfReady(AttemptId attempt, Tally tally) {
+    private void decideIfReady(AttemptId attempt, Exchange exchange) {
         Prepared prepared = state.undecided().get(attempt);
-        if (prepared == null || tally.closing) {
+        if (prepared == null || exchange.closing) {
             return;
         }
-        Command decision = tally.decision(prepared);
-        tally.closing = decision != null;
+        Command decision = voter.decision(prepared, exchange.tally);
+        exchange.closing = decision != null;
         if (decision instanceof Command.Commit commit) {
-            stamps.onVotesIn(context.nowMicros() - tally.votedAtMicros);
-            if (commit.time() > prepared.proposal() && batcher.isEarlyFor(commit.time())) {
-                batcher.logSoon(new Command.Raise(attempt, commit.time()), unused -> {});
+            margins.onVotesIn(context.nowMicros() - exchange.votedAtMicros);
+            if (commit.time() > prepared.proposal() && commit.time() > batcher.stamp()) {
+                batcher.log(Voter.announcing(commit), Haste.LINGER, Batcher.Callback.NONE);
             }
-            batcher.logAt(commit.time(), commit, unused -> tallies.remove(attempt));
+            batcher.logAt(commit.time(), commit, unused -> exchanges.remove(attempt));
         } else if (decision != null) {
-            batcher.log(decision, unused -> tallies.remove(attempt));
+            batcher.log(decision, Haste.NEXT, unused -> exchanges.remove(attempt));
         }
     }
 
-    private Tally tallyOf(AttemptId attempt) {
-        return tallies.computeIfAbsent(attempt, unused -> new Tally(context.nowMicros()));
+    private Exchange exchangeOn(AttemptId attempt) {
+        return exchanges.computeIfAbsent(attempt, unused -> new Exchange(context.nowMicros()));
+    }
+
+    /** The other groups' votes on one attempt, and what this leader has done to get them. */
+    private static final class Exchange {
+        final Tally tally = new Tally();
+        final long startedAtMicros;
+        boolean asked;
+        long askedAtMicros;
+        long votedAtMicros;
+        boolean askedByOthers;
+        boolean parking;
+
+        /** Whether the command that ends the attempt is on its way into the log. */
+        boolean closing;
+
+        Exchange(long nowMicros) {
+            startedAtMicros = nowMicros;
+            askedAtMicros = nowMicros;
+            votedAtMicros = nowMicros;
+        }
     }
 }

@@ -2,7 +2,7 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.server.store.state.ClaimTable;
+import dev.hawser.server.store.claims.ClaimTable;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;

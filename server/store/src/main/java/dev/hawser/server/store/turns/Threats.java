@@ -2,10 +2,10 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.server.store.state.ClaimTable;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.Effort;
-import dev.hawser.server.store.state.Obstacle;
+import dev.hawser.server.store.claims.ClaimTable;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.Obstacle;
+import dev.hawser.server.store.safety.Effort;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -6,7 +6,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLink;
 import dev.hawser.server.peers.ClosedTimes;
-import dev.hawser.server.store.state.FeedStep;
+import dev.hawser.server.store.log.FeedStep;
 import org.junit.jupiter.api.Test;
 
 class FeedTailTest {

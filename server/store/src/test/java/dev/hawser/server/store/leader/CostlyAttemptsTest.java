@@ -1,7 +1,7 @@
 package dev.hawser.server.store.leader;
 
-import static dev.hawser.server.store.state.ScriptedGroup.SHARE;
-import static dev.hawser.server.store.state.ScriptedGroup.put;
+import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
+import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
@@ -22,9 +22,9 @@ import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
 import dev.hawser.server.store.feed.FeedTail;
-import dev.hawser.server.store.state.Applier;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.ScriptedGroup;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.Applier;
+import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

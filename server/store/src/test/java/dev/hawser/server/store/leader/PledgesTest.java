@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
 import dev.hawser.server.store.feed.FeedTail;
-import dev.hawser.server.store.state.ScriptedGroup;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.safety.Applier;
+import dev.hawser.server.store.safety.ScriptedGroup;
+import dev.hawser.server.store.safety.Stamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,78 +24,109 @@ import org.junit.jupiter.api.Test;
 
 class PledgesTest {
     private final ManualLoop loop = new ManualLoop();
-    private final GroupContext context = new LoneServer().contextOn(loop);
     private final ScriptedGroup group = new ScriptedGroup();
     private final NotingReplica replica = new NotingReplica();
-    private final Batcher batcher = new Batcher(context, replica, new Stamps(loop::nowMicros, context.clock()));
-    private final Pledges pledges = new Pledges(context, group.state(), batcher);
-    private final List<ToHub.Pledge> heard = new ArrayList<>();
+    private final List<ClosedTimes> heard = new ArrayList<>();
+    private final GroupContext context = new LoneServer().contextOn(loop);
+    private final Leader leader = new Leader(context, group.state(), new FeedTail(1 << 10), replica, 1);
 
     @BeforeEach
-    void listenAsTheHub() {
-        context.courier().open(Mailbox.Kind.HUB, 0, ToHub::read, (from, pledge) -> heard.add((ToHub.Pledge) pledge));
+    void leadAndListenAsTheHub() {
+        leader.start();
+        loop.passMillis(30);
+        applyTheBatchInFlight();
+        replica.batches = 0;
+        context.courier()
+                .open(Mailbox.Kind.HUB, 0, ToHub::read, (from, pledge) -> heard.add(((ToHub.Pledge) pledge).closed()));
     }
 
     @Test
     void aQuietGroupClosesThePresentWithoutABatch() {
         loop.passMillis(5);
-
         long wanted = wantThePresent();
 
-        assertThat(heard).singleElement().matches(pledge -> pledge.closed().lowest() == wanted);
+        assertThat(heard).singleElement().matches(closed -> closed.lowest() == wanted);
         assertThat(replica.batches).isZero();
     }
 
     @Test
     void aTimeThatTheNextLeaderMightUseIsLogged() {
-        loop.passMillis(1_000);
-
+        loop.passMillis(30);
         wantThePresent();
 
         assertThat(heard).isEmpty();
         assertThat(replica.batches).isOne();
-        assertThat(pledges.closed().last()).isEqualTo(pledges.limit());
+    }
+
+    @Test
+    void noPledgeReachesFurtherThanTheNextLeaderWillSkip() {
+        var stamps = new Stamps(group.state());
+        stamps.next(Long.MAX_VALUE);
+
+        assertThat(stamps.pledge().last()).isEqualTo(new Stamps(group.state()).next(0));
     }
 
     @Test
     void nothingIsPledgedBeyondABatchInFlight() {
-        batcher.afterNextBatch(() -> {});
-        loop.passMillis(5);
+        var stamps = new Stamps(group.state());
+        Batch first = stamps.startBatch(0);
+        Applier.apply(group.state(), group.state().index() + 1, first);
+        stamps.onApplied();
+        stamps.next(first.stamp() + 1_000);
+        Batch second = stamps.startBatch(0);
+        stamps.next(first.stamp() + 2_000);
+        assertThat(stamps.pledge().last()).isEqualTo(second.stamp());
 
-        long wanted = wantThePresent();
+        Applier.apply(group.state(), group.state().index() + 1, second);
+        stamps.onApplied();
+        assertThat(stamps.pledge().last()).isEqualTo(first.stamp() + 2_000);
+    }
 
-        assertThat(heard).isEmpty();
-        assertThat(pledges.closed().last()).isEqualTo(batcher.inFlight().clock());
-        batcher.onApplied(List.of(), () -> assertThat(pledges.closed().last()).isEqualTo(wanted));
+    @Test
+    void aLowerSuggestionDoesNotTakeAPledgeBack() {
+        var stamps = new Stamps(group.state());
+        long pledged = stamps.pledge().last();
+        stamps.next(1);
+
+        assertThat(stamps.startBatch(0).stamp()).isEqualTo(pledged);
     }
 
     @Test
     void anUndecidedAttemptStillHoldsItsShare() {
         var vote = (Vote.Yes) Objects.requireNonNull(group.prepare(group.attempt(ScriptedGroup.put(Key.of("slot")))));
         loop.passMillis(5);
+        wantThePresent();
 
-        assertThat(pledges.closed().last()).isGreaterThan(vote.proposal());
-        assertThat(pledges.closed().ofShare(ScriptedGroup.SHARE)).isLessThan(vote.proposal());
+        assertThat(heard.get(0).last()).isGreaterThan(vote.proposal());
+        assertThat(heard.get(0).ofShare(ScriptedGroup.SHARE)).isLessThan(vote.proposal());
     }
 
     @Test
     void aNextLeaderWhoseClockIsBehindWaitsUntilItCanStampAboveThePledge() {
-        loop.passMillis(20);
-        long pledged = pledges.closed().last();
+        loop.passMillis(15);
+        long pledged = wantThePresent();
+        assertThat(heard).hasSize(1);
+        leader.stop();
 
         GroupContext behind = new LoneServer().contextOn(loop);
+        behind.clock().witness(group.state().last());
         var next = new Leader(behind, group.state(), new FeedTail(1 << 10), replica, 2);
         next.start();
         loop.passMillis(10);
         assertThat(replica.batches).isZero();
 
         loop.passMillis(20);
-        assertThat(next.inFlight().clock()).isBetween(pledged, behind.clock().now());
+        assertThat(next.inFlight().stamp()).isBetween(pledged, behind.clock().now());
+    }
+
+    private void applyTheBatchInFlight() {
+        leader.onApplied(Applier.apply(group.state(), group.state().index() + 1, leader.inFlight()));
+        loop.settle();
     }
 
     private long wantThePresent() {
         long now = context.clock().now();
-        pledges.onWant(new ToGroup.Want(LoneServer.ID, now));
+        leader.handle(LoneServer.ID, new ToGroup.Want(LoneServer.ID, now));
         loop.settle();
         return now;
     }

@@ -1,6 +1,6 @@
 package dev.hawser.server.store.turns;
 
-import static dev.hawser.server.store.state.ScriptedGroup.put;
+import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
@@ -10,8 +10,8 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.store.state.Command;
-import dev.hawser.server.store.state.ScriptedGroup;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

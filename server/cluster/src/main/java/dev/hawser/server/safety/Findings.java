@@ -1,0 +1,69 @@
+package dev.hawser.server.safety;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.wire.ToProcess.Resolution;
+import dev.hawser.server.peers.ToLane;
+import java.util.Collections;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the outcome of a transaction id, from what each group found when it fenced the id.
+ *
+ * <p><b>Why the answer never changes.</b> A fence is logged, and no attempt of the id passes validation behind it. A commit needs a
+ * yes from every group that it touches. So once each group has fenced the id and has nothing undecided of it, either some group has
+ * the commit on record, or there is none and never will be. A group that may have forgotten so old a record says so, and the
+ * answer is then that the id has expired, never that nothing was written.
+ */
+public final class Findings {
+    private final TreeSet<Integer> awaited = new TreeSet<>();
+    private boolean mayBeForgotten;
+    private @Nullable Outcome known;
+
+    /** The outcome of an id. The time is that of the commit, or 0. */
+    public record Outcome(Resolution resolution, long time) {}
+
+    /**
+     * Starts with no findings.
+     *
+     * @param groupCount how many groups there were when the directory fenced the id. A later group takes no id that is so old.
+     * @param predatesCluster whether the id is from before a restore. A backup holds the effects of commits, but no outcomes.
+     */
+    public Findings(int groupCount, boolean predatesCluster) {
+        for (int group = 1; group <= groupCount; group++) {
+            awaited.add(group);
+        }
+        mayBeForgotten = predatesCluster;
+    }
+
+    /** Takes a group's finding, and tells whether that was its final word and is news. */
+    public boolean add(ToLane.Fenced fenced) {
+        if (fenced.finding() == ToLane.Finding.UNDECIDED || known != null || !awaited.remove(fenced.group())) {
+            return false;
+        }
+        if (fenced.finding() == ToLane.Finding.COMMITTED) {
+            invariant(fenced.time() > 0, "group %s reports a commit without a time", fenced.group());
+            known = new Outcome(Resolution.COMMITTED, fenced.time());
+        } else if (fenced.finding() == ToLane.Finding.TAKEN) {
+            // Only an adopter hears this, and to it any answer but "nothing written" is a no.
+            known = new Outcome(Resolution.EXPIRED, 0);
+        }
+        mayBeForgotten |= fenced.finding() == ToLane.Finding.EXPIRED;
+        return true;
+    }
+
+    /** Returns the groups that have yet to give their final word. */
+    public Set<Integer> awaited() {
+        return Collections.unmodifiableSet(awaited);
+    }
+
+    /** Returns the outcome, or null while it depends on a group that is still awaited. */
+    public @Nullable Outcome outcome() {
+        if (known != null || !awaited.isEmpty()) {
+            return known;
+        }
+        return new Outcome(mayBeForgotten ? Resolution.EXPIRED : Resolution.NOTHING_WRITTEN, 0);
+    }
+}

@@ -1,0 +1,119 @@
+package dev.hawser.server.gateway.safety;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.hub.ShareWindow;
+import dev.hawser.server.gateway.lane.OpenShare;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a process's next frame would be made of, and the range of times that the frame may bring its view to.
+ *
+ * <p><b>Why a view is never torn.</b> A commit has one time in all its shares, and nothing enters a share's log at or below its closed
+ * time. A frame carries every change to every open share up to one time, which all of them have closed. So it holds each commit whole
+ * or not at all, and the process applies it whole or not at all.
+ *
+ * <p>The gateway keeps a share as a <em>base</em>, which has the objects as of some time, and a <em>tail</em> of later entries. A base
+ * cannot be wound back, so a frame may reach no lower than any base that it needs. Nor may it reach lower than the process's last view.
+ */
+public final class Capture {
+    /** What one share adds to the frame. A share that is joining needs a whole copy. */
+    public record Source(int share, ShareWindow window, boolean joining) {}
+
+    private final long oldView;
+    private final List<Source> sources = new ArrayList<>();
+    private long lowest;
+    private long highest;
+    private long newestEntry;
+
+    private Capture(long oldView, long closed) {
+        this.oldView = oldView;
+        this.lowest = oldView;
+        this.highest = closed;
+    }
+
+    /** Captures the shares of which a process has a copy at the view, or returns null if the hub lacks one. */
+    public static @Nullable Capture of(OpenShare[] open, long view) {
+        // The closed time must be read before the windows, for them to be complete up to it.
+        var capture = new Capture(view, closedTimeOf(open));
+        for (OpenShare share : open) {
+            ShareWindow window = share.tap().window();
+            if (window == null) {
+                return null;
+            }
+            if (window.lastTime() > view) {
+                capture.sources.add(new Source(share.id(), window, false));
+                capture.lowest = Math.max(capture.lowest, window.baseTime());
+                capture.newestEntry = Math.max(capture.newestEntry, window.lastTime());
+            }
+        }
+        return capture;
+    }
+
+    /** Returns the lowest closed time among the shares, or the highest of all times if there are none. */
+    public static long closedTimeOf(OpenShare[] shares) {
+        long closed = Long.MAX_VALUE;
+        for (OpenShare share : shares) {
+            closed = Math.min(closed, share.tap().closed());
+        }
+        return closed;
+    }
+
+    /**
+     * Adds new shares, if there is a view that suits them as well.
+     *
+     * @param earliest the lowest view at which they may join
+     * @return 0 if they were added; or else the time that all groups must close first, which may be {@link
+     *     GroupProgress#UNKNOWN}
+     */
+    public long tryJoin(OpenShare[] joining, long earliest) {
+        long newHighest = Math.min(highest, closedTimeOf(joining));
+        long newLowest = Math.max(lowest, earliest);
+        Map<Integer, Source> added = new LinkedHashMap<>();
+        for (OpenShare share : joining) {
+            ShareWindow window = share.tap().window();
+            if (window == null) {
+                return GroupProgress.UNKNOWN;
+            }
+            newLowest = Math.max(newLowest, window.baseTime());
+            added.put(share.id(), new Source(share.id(), window, true));
+        }
+        if (newLowest > newHighest || newLowest == GroupProgress.UNKNOWN) {
+            return newLowest;
+        }
+        sources.removeIf(source -> added.containsKey(source.share));
+        sources.addAll(added.values());
+        lowest = newLowest;
+        highest = newHighest;
+        return 0;
+    }
+
+    public long oldView() {
+        return oldView;
+    }
+
+    public long lowest() {
+        return lowest;
+    }
+
+    public long highest() {
+        return highest;
+    }
+
+    /** Returns the time of the newest entry that the process lacks, or 0. */
+    public long newestEntry() {
+        return newestEntry;
+    }
+
+    /** Returns the shares that have something for a frame to this view, which must lie in the allowed range. */
+    public List<Source> sourcesThrough(long view) {
+        invariant(view >= lowest, "a frame to %s lies below a base or the last view, at %s", view, lowest);
+        invariant(view <= highest, "a frame to %s passes the closed time %s", view, highest);
+        return sources;
+    }
+}

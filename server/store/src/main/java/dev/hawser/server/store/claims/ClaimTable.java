@@ -1,0 +1,294 @@
+package dev.hawser.server.store.claims;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Write;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds who holds claims on some keys. It serves both the marks of prepared attempts and the queues for turns. */
+public final class ClaimTable<H> {
+    private final IntMap<OfShare<H>> shares = new IntMap<>();
+    private final Comparator<? super H> order;
+
+    /** Makes a table that keeps the holders of each key in the order, so that a long queue is never searched. */
+    public ClaimTable(Comparator<? super H> order) {
+        this.order = order;
+    }
+
+    /** What is kept in the order of holders. */
+    interface Holding<H> {
+        H holder();
+
+        default int claimCount() {
+            return 1;
+        }
+    }
+
+    /** A claim and its holder. */
+    public record Held<H>(Claim claim, H holder) implements Holding<H> {
+        /** Returns a key that this claim shares with an overlapping one. */
+        public Key keySharedWith(Claim other) {
+            Key mine = claim.span().from();
+            Key theirs = other.span().from();
+            return mine.compareTo(theirs) >= 0 ? mine : theirs;
+        }
+    }
+
+    public void add(List<Claim> claims, H holder) {
+        boolean hasRanges = false;
+        for (Claim claim : claims) {
+            if (claim.span() instanceof Key key) {
+                OfShare<H> share = ofShare(claim);
+                share.claimCount += addOnce(share.peersOn(key), new Held<>(claim, holder)) ? 1 : 0;
+            } else {
+                hasRanges = true;
+            }
+        }
+        if (hasRanges) {
+            for (HeldRanges<H> held : HeldRanges.of(claims, holder)) {
+                List<HeldRanges<H>> peers = ofShare(held.first()).ranges;
+                peers.add(countBefore(peers, holder), held);
+                ofShare(held.first()).claimCount += held.claimCount();
+            }
+        }
+    }
+
+    private OfShare<H> ofShare(Claim claim) {
+        return shares.computeIfAbsent(claim.share(), unused -> new OfShare<>());
+    }
+
+    private boolean addOnce(List<Held<H>> peers, Held<H> held) {
+        int index = countBefore(peers, held.holder());
+        for (; index < peers.size() && peers.get(index).holder().equals(held.holder()); index++) {
+            if (peers.get(index).claim().mode() == held.claim().mode()) {
+                return false;
+            }
+        }
+        peers.add(index, held);
+        return true;
+    }
+
+    /** Removes all that the holder holds, given the claims that it was added with. */
+    public void remove(List<Claim> claims, H holder) {
+        for (Claim claim : claims) {
+            OfShare<H> share = shares.get(claim.share());
+            if (share == null) {
+                continue;
+            }
+            if (claim.span() instanceof Key key) {
+                List<Held<H>> peers = share.keys.get(key);
+                if (peers != null) {
+                    share.claimCount -= removeFrom(peers, holder);
+                    if (peers.isEmpty()) {
+                        share.forget(key);
+                    }
+                }
+            } else {
+                share.claimCount -= removeFrom(share.ranges, holder);
+            }
+            if (share.keys.isEmpty() && share.ranges.isEmpty()) {
+                shares.remove(claim.share());
+            }
+        }
+    }
+
+    /** Tells cheaply whether anything is claimed in a share that the attempt touches. */
+    public boolean concerns(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            if (shares.get(part.share()) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Tells whether any of the attempt's claims might overlap one that is held, without making them. */
+    public boolean mayMeet(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            OfShare<H> share = shares.get(part.share());
+            if (share != null && share.mayMeet(part)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns about how many held claims a search for each of the given ones could meet. Those must be {@link
+     * Claim#withoutOverlaps}, so that all their ranges together meet each held claim only a few times.
+     */
+    public long mostComparisonsFor(List<Claim> claims) {
+        long comparisons = 0;
+        Set<Integer> scannedShares = new HashSet<>();
+        for (Claim claim : claims) {
+            OfShare<H> share = shares.get(claim.share());
+            if (share == null) {
+                continue;
+            }
+            comparisons += share.ranges.size();
+            if (claim.span() instanceof Key key) {
+                comparisons += share.keys.getOrDefault(key, List.of()).size();
+            } else if (scannedShares.add(claim.share())) {
+                comparisons += share.claimCount;
+            }
+        }
+        return comparisons;
+    }
+
+    /** Returns a held claim that overlaps the given one and passes the test, or null. */
+    public @Nullable Held<H> find(Claim claim, Predicate<Held<H>> test) {
+        OfShare<H> share = shares.get(claim.share());
+        if (share == null) {
+            return null;
+        }
+        for (HeldRanges<H> ranges : share.ranges) {
+            Held<H> held = ranges.find(claim.span(), test);
+            if (held != null) {
+                return held;
+            }
+        }
+        for (List<Held<H>> peers : share.keysWithin(claim.span())) {
+            for (Held<H> held : peers) {
+                if (test.test(held)) {
+                    return held;
+                }
+            }
+        }
+        return null;
+    }
+
+    public void forEachOverlapping(Claim claim, Consumer<Held<H>> action) {
+        find(claim, held -> {
+            action.accept(held);
+            return false;
+        });
+    }
+
+    /** Returns, of the overlapping claims that pass the test, the one whose holder comes last before the given one. */
+    public @Nullable Held<H> findLastBefore(H limit, Claim claim, Predicate<Claim> test) {
+        OfShare<H> share = shares.get(claim.share());
+        if (share == null) {
+            return null;
+        }
+        Held<H> last = null;
+        for (int i = countBefore(share.ranges, limit) - 1; i >= 0 && last == null; i--) {
+            last = share.ranges.get(i).find(claim.span(), held -> test.test(held.claim()));
+        }
+        for (List<Held<H>> peers : share.keysWithin(claim.span())) {
+            last = later(last, lastBefore(limit, peers, test));
+        }
+        return last;
+    }
+
+    /** Returns whichever has the later holder. */
+    public @Nullable Held<H> later(@Nullable Held<H> one, @Nullable Held<H> other) {
+        return one == null || (other != null && order.compare(other.holder(), one.holder()) > 0) ? other : one;
+    }
+
+    private @Nullable Held<H> lastBefore(H limit, List<Held<H>> peers, Predicate<Claim> test) {
+        for (int i = countBefore(peers, limit) - 1; i >= 0; i--) {
+            if (test.test(peers.get(i).claim())) {
+                return peers.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Returns how many claims it has removed. */
+    private int removeFrom(List<? extends Holding<H>> peers, H holder) {
+        int from = countBefore(peers, holder);
+        int to = from;
+        while (to < peers.size() && peers.get(to).holder().equals(holder)) {
+            to++;
+        }
+        int removed = 0;
+        while (to > from) {
+            removed += peers.remove(--to).claimCount();
+        }
+        return removed;
+    }
+
+    private int countBefore(List<? extends Holding<H>> peers, H holder) {
+        int low = 0;
+        int high = peers.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (order.compare(peers.get(middle).holder(), holder) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private static final class OfShare<H> {
+        final Map<Key, List<Held<H>>> keys = new HashMap<>();
+        final List<HeldRanges<H>> ranges = new ArrayList<>();
+        long claimCount;
+
+        /** The same in order, from when a range is first asked about. Most shares never see one. */
+        private @Nullable NavigableMap<Key, List<Held<H>>> ordered;
+
+        List<Held<H>> peersOn(Key key) {
+            List<Held<H>> peers = keys.computeIfAbsent(key, unused -> new ArrayList<>(2));
+            if (ordered != null) {
+                ordered.put(key, peers);
+            }
+            return peers;
+        }
+
+        boolean mayMeet(Part part) {
+            if (!ranges.isEmpty() || !part.guards().isEmpty()) {
+                return true;
+            }
+            for (int i = 0; i < part.reads().size(); i++) {
+                if (!(part.reads().get(i) instanceof Key key) || keys.containsKey(key)) {
+                    return true;
+                }
+            }
+            for (int i = 0; i < part.writes().size(); i++) {
+                Write write = part.writes().get(i);
+                if (write.changesAnOrder() || keys.containsKey(write.key())) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        void forget(Key key) {
+            keys.remove(key);
+            if (ordered != null) {
+                ordered.remove(key);
+            }
+        }
+
+        Collection<List<Held<H>>> keysWithin(Span span) {
+            if (span instanceof KeyRange range) {
+                if (ordered == null) {
+                    ordered = new TreeMap<>(keys);
+                }
+                return ordered.subMap(range.from(), range.to()).values();
+            }
+            List<Held<H>> peers = keys.get(span.from());
+            return peers == null ? List.of() : List.of(peers);
+        }
+    }
+}

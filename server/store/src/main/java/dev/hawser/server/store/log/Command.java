@@ -1,0 +1,127 @@
+package dev.hawser.server.store.log;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
+import java.util.List;
+
+/** One step of a group's log. Each is safe to apply more than once. */
+public sealed interface Command {
+    void write(ByteWriter out);
+
+    /**
+     * Validates this group's parts of an attempt.
+     *
+     * @param mayWait if only a mark is in the way, give no vote, so that the leader can try again
+     * @param othersProposal the highest proposal of the other participants if all have voted yes, or else 0
+     */
+    record Validate(List<Integer> groups, Attempt attempt, boolean mayWait, long othersProposal) implements Command {
+        public Validate(List<Integer> groups, Attempt attempt, boolean mayWait) {
+            this(groups, attempt, mayWait, 0);
+        }
+
+        /** Tells whether a pass only prepares the attempt. With no vote missing, it commits at once. */
+        public boolean leavesMarks() {
+            return groups.size() > 1 && othersProposal == 0;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(othersProposal == 0 ? 1 : 8).writeInts(groups));
+            out.writeBoolean(mayWait);
+            if (othersProposal != 0) {
+                out.writeVarint(othersProposal);
+            }
+        }
+    }
+
+    /** Votes no on an attempt, unless the group has already voted. */
+    record Deny(AttemptId attempt, Denial denial) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(2));
+            denial.write(out);
+        }
+    }
+
+    /** Commits a prepared attempt, for which every participant has voted yes. */
+    record Commit(AttemptId attempt, long time) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(3));
+            out.writeVarint(time);
+        }
+    }
+
+    /** Notes the time at which a prepared attempt will commit, so that its shares can close up to that. */
+    record Raise(AttemptId attempt, long time) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(9));
+            out.writeVarint(time);
+        }
+    }
+
+    /** Drops a prepared attempt, on which some participant has voted no. */
+    record Abort(AttemptId attempt) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(4));
+        }
+    }
+
+    /** Publishes the doubts of a prepared attempt, so that the group can close past it. */
+    record Park(AttemptId attempt) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(5));
+        }
+    }
+
+    /** Lets no further attempt of the id pass. */
+    record Fence(TxId id) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(6));
+        }
+    }
+
+    /** Lets only an adopter's attempts of the id pass from now on, unless the id is spoken for. */
+    record Adopt(TxId id, long adopter) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(10));
+            out.writeLong(adopter);
+        }
+    }
+
+    /** Raises the ledger's floors, and forgets old deletes. */
+    record Forget(long floor, long longFloor, long deletesThrough) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(7).writeVarint(floor).writeVarint(longFloor).writeVarint(deletesThrough);
+        }
+    }
+
+    static Command read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 -> new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean());
+            case 2 -> new Deny(AttemptId.read(in), Denial.read(in));
+            case 3 -> new Commit(AttemptId.read(in), in.readVarint());
+            case 4 -> new Abort(AttemptId.read(in));
+            case 5 -> new Park(AttemptId.read(in));
+            case 6 -> new Fence(TxId.read(in));
+            case 7 -> new Forget(in.readVarint(), in.readVarint(), in.readVarint());
+            case 8 ->
+                new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean(), in.readVarint());
+            case 9 -> new Raise(AttemptId.read(in), in.readVarint());
+            case 10 -> new Adopt(TxId.read(in), in.readLong());
+            default -> throw new MalformedException("unknown kind of command " + kind);
+        };
+    }
+}

@@ -1,0 +1,116 @@
+package dev.hawser.server.store.log;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.TreeWorkspace;
+import dev.hawser.kernel.objects.Workspace;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.Stored;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what the writes of one batch may cost, in memory and in time.
+ *
+ * <p>Most writes cost what they weigh, and the limits on an attempt cover them. But a place in a list may move any number
+ * of neighbours, and a patch copies its object. So an attempt with many such writes is first tried on a copy of its shares.
+ * That must come before the vote, as a prepared attempt cannot be turned down.
+ *
+ * <p>The last of those writes may pass the limit. It costs at most one pass over its list, and so a transaction that is
+ * denied here can always be split.
+ *
+ * <p>An attempt whose patches might make an object too large is tried too, as only merging them can tell.
+ */
+public final class Rehearsal {
+    private static final long MAX_ATTEMPT_BYTES = 8 << 20;
+    private static final long MAX_BATCH_BYTES = 4 << 20;
+    private static final int BYTES_PER_CHANGE = 64;
+
+    /** This many patches are not worth trying first, however large their objects. */
+    private static final int FEW_PATCHES = 64;
+
+    /** The object that a patch copies is neither logged nor sent, and replaces one of its own size. */
+    private static final int COPIED_BYTES_PER_BYTE = 16;
+
+    private final IntFunction<ShareObjects> shares;
+    private long rehearsedBytes;
+
+    /** Whether the write that is being tried is one whose cost counts. */
+    private boolean charging;
+
+    public Rehearsal(IntFunction<ShareObjects> shares) {
+        this.shares = shares;
+    }
+
+    /**
+     * Returns an obstacle if the attempt costs too much, or must wait for a batch that has cost less so far.
+     *
+     * @param fedBytes the size of the entries that this batch has made
+     */
+    public @Nullable Obstacle tryOut(Attempt attempt, int fedBytes) {
+        int places = 0;
+        int patches = 0;
+        for (Part part : attempt.parts()) {
+            for (Write write : part.writes()) {
+                places += write instanceof Write.Place ? 1 : 0;
+                patches += write.isPatch() ? 1 : 0;
+            }
+        }
+        if ((places > 0 || patches > FEW_PATCHES) && rehearsedBytes + fedBytes > MAX_BATCH_BYTES) {
+            return new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
+        }
+        return places > 1 || patches > FEW_PATCHES || (patches > 0 && mayOutgrowLimit(attempt))
+                ? rehearse(attempt)
+                : null;
+    }
+
+    private boolean mayOutgrowLimit(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            if (Growth.mayPassLimit(shares.apply(part.share()), part)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private @Nullable Obstacle rehearse(Attempt attempt) {
+        long limitBytes = rehearsedBytes + MAX_ATTEMPT_BYTES;
+        for (Part part : attempt.parts()) {
+            Workspace copy = copyOf(shares.apply(part.share()));
+            var effects = new Effects(copy, Long.MAX_VALUE, attempt.id());
+            for (Write write : part.writes()) {
+                charging = write instanceof Write.Place || write.isPatch();
+                if (charging && rehearsedBytes > limitBytes) {
+                    return Obstacle.lasting(Denial.Reason.TOO_MUCH_WORK, part.share(), write.key());
+                }
+                effects.apply(write);
+                if (write.isPatch() && sizeOf(copy.get(write.key())) > Fields.MAX_OBJECT_BYTES) {
+                    return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
+                }
+            }
+        }
+        return null;
+    }
+
+    private Workspace copyOf(ShareObjects share) {
+        return new TreeWorkspace<>(
+                share.freeze().objects().edit(), Stored::object, object -> new Stored(0, object), this::charge);
+    }
+
+    private void charge(Change change, byte @Nullable [] result) {
+        if (charging) {
+            rehearsedBytes += change instanceof Change.Patch
+                    ? sizeOf(result) / COPIED_BYTES_PER_BYTE
+                    : BYTES_PER_CHANGE + change.key().length() + sizeOf(result);
+        }
+    }
+
+    private static int sizeOf(byte @Nullable [] object) {
+        return object == null ? 0 : object.length;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.claims.ClaimTable;
+import dev.hawser.server.store.log.Obstacle;
+import dev.hawser.server.store.log.Rehearsal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds how much of a group's state one attempt, and one batch, may make a replica search through.
+ *
+ * <p>Most items cost about one descent of a tree, and the limit on an attempt's items covers them. But a patch, and a guard
+ * on fields, passes over the whole of its object, and a claim is compared with the claims that others hold nearby. That
+ * effort is added up before any of it is spent. It is counted in bytes, each of which takes about a nanosecond at worst.
+ *
+ * <p>The count depends only on the state, so all replicas agree on it, and a change of these constants is a change of
+ * the log's format. What the writes themselves may cost is bounded by the {@link Rehearsal}.
+ */
+public final class Effort {
+    private static final long MAX_ATTEMPT_BYTES = 128 << 20;
+    private static final long MAX_BATCH_BYTES = 64 << 20;
+
+    /** An attempt that costs no more than this is never put off, so costly ones cannot shut ordinary ones out. */
+    private static final long LITTLE_BYTES = 4 << 10;
+
+    private static final int BYTES_PER_COMPARISON = 16;
+    private static final Obstacle NOT_NOW = new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
+
+    private final GroupState state;
+    private long batchIndex;
+    private long spentBytes;
+
+    /** Makes a count that starts again with each batch that is applied to the state. */
+    public Effort(GroupState state) {
+        this.state = state;
+    }
+
+    /** Counts the effort of validating and applying the attempt, or returns why it must not be spent. */
+    public @Nullable Obstacle spendOn(Attempt attempt) {
+        if (batchIndex != state.index) {
+            batchIndex = state.index;
+            spentBytes = 0;
+        }
+        var objects = new ObjectsSearched(attempt);
+        if (objects.excess != null) {
+            return objects.excess;
+        }
+        ClaimTable<Prepared> marks = state.undecided.marks();
+        long bytes = objects.bytes + (marks.mayMeet(attempt) ? bytesToSearch(marks, Claim.of(attempt)) : 0);
+        if (bytes > MAX_ATTEMPT_BYTES || (bytes > LITTLE_BYTES && spentBytes > MAX_BATCH_BYTES)) {
+            return NOT_NOW;
+        }
+        spentBytes += bytes;
+        return null;
+    }
+
+    /** Returns why no batch could take the attempt, or null. It is quick unless the attempt is large, or an object is. */
+    public @Nullable Obstacle excessOf(Attempt attempt) {
+        long mostBytes = 0;
+        for (Part part : attempt.parts()) {
+            mostBytes += (long) state.share(part.share()).largestBytes()
+                    * (part.guards().size() + part.writes().size());
+        }
+        return mostBytes > MAX_ATTEMPT_BYTES ? new ObjectsSearched(attempt).excess : null;
+    }
+
+    /** Tells whether looking up all the claims in the table takes no more than one attempt may. */
+    public static boolean canSearch(ClaimTable<?> table, List<Claim> claims) {
+        return bytesToSearch(table, claims) <= MAX_ATTEMPT_BYTES;
+    }
+
+    private static long bytesToSearch(ClaimTable<?> table, List<Claim> claims) {
+        return BYTES_PER_COMPARISON * table.mostComparisonsFor(claims);
+    }
+
+    /** Adds up the sizes of the objects that an attempt searches, each as often as it does so. */
+    private final class ObjectsSearched {
+        long bytes;
+
+        @Nullable
+        Obstacle excess;
+
+        ObjectsSearched(Attempt attempt) {
+            for (Part part : attempt.parts()) {
+                ShareObjects share = state.share(part.share());
+                for (Guard guard : part.guards()) {
+                    if (guard instanceof Guard.Matches) {
+                        add(part, share, guard.key());
+                    }
+                }
+                for (Write write : part.writes()) {
+                    if (write.isPatch()) {
+                        add(part, share, write.key());
+                    }
+                }
+            }
+        }
+
+        private void add(Part part, ShareObjects share, Key key) {
+            if (excess == null) {
+                byte[] object = share.objectAt(key);
+                bytes += object == null ? 0 : object.length;
+                if (bytes > MAX_ATTEMPT_BYTES) {
+                    excess = Obstacle.lasting(Denial.Reason.TOO_MUCH_WORK, part.share(), key);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.server.store.claims.Stakes;
+import dev.hawser.server.store.claims.Stakes.Stake;
+import dev.hawser.server.store.log.Obstacle;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One counter, and the prepared attempts that add to it or bound it (after O'Neil's escrow method).
+ *
+ * <p>They share a mark, so any subset of them may commit, in any order. Every bound must therefore hold from the
+ * counter with all the negative adds applied, up to the counter with all the positive ones.
+ */
+final class Escrow {
+    private final int share;
+    private final Key key;
+    private final List<Stake> prepared = new ArrayList<>();
+    private long lowest;
+    private long highest;
+
+    Escrow(GroupState state, int share, Key key) {
+        this.share = share;
+        this.key = key;
+        Set<Prepared> holders = new LinkedHashSet<>();
+        state.undecided
+                .marks()
+                .forEachOverlapping(new Claim(share, key, Claim.Mode.COMMUTE), held -> holders.add(held.holder()));
+        for (Prepared holder : holders) {
+            prepared.add(holder.stakes().in(share, key));
+        }
+        lowest = Counter.valueOf(state.share(share).objectAt(key));
+        highest = lowest;
+        for (Stake stake : prepared) {
+            long delta = stake.delta();
+            lowest = plus(lowest, Math.min(delta, 0));
+            highest = plus(highest, Math.max(delta, 0));
+        }
+    }
+
+    /** Checks a newcomer's own bounds. */
+    @Nullable
+    Obstacle checkOwn(Guard.Between bounds) {
+        if (highest < bounds.min() || lowest > bounds.max() || bounds.min() > bounds.max()) {
+            return Obstacle.lasting(Denial.Reason.GUARD_FAILED, share, key);
+        }
+        return bounds.min() <= lowest && highest <= bounds.max() ? null : Obstacle.passing(share, key);
+    }
+
+    /** Tells whether a newcomer's adds leave the bounds of all the prepared attempts safe. */
+    boolean admits(Stakes newcomer) {
+        if (prepared.isEmpty()) {
+            return true;
+        }
+        long delta = newcomer.in(share, key).delta();
+        for (Stake stake : prepared) {
+            Guard.Between bounds = stake.bounds();
+            if (bounds != null && !holdsBeside(bounds, stake.delta(), delta)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Bounds concern the value before their own attempt's add, so that add is taken out again. */
+    private boolean holdsBeside(Guard.Between bounds, long ownDelta, long newDelta) {
+        long low = plus(lowest, Math.min(newDelta, 0));
+        long high = plus(highest, Math.max(newDelta, 0));
+        if (low == Long.MIN_VALUE || high == Long.MAX_VALUE) {
+            return false;
+        }
+        return bounds.min() <= low - Math.min(ownDelta, 0) && high - Math.max(ownDelta, 0) <= bounds.max();
+    }
+
+    /** Adds, stopping at the ends of the range. */
+    private static long plus(long value, long delta) {
+        long sum = value + delta;
+        boolean overflowed = ((value ^ sum) & (delta ^ sum)) < 0;
+        if (!overflowed) {
+            return sum;
+        }
+        return delta < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+}

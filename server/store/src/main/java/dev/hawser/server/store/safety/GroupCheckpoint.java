@@ -1,0 +1,102 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.server.shares.ShareCopy;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's state, frozen, as chunks that each start with their kind: one header, then the prepared attempts, the ledger
+ * and the shares. Freezing copies no objects, so it does not stall commits.
+ */
+public final class GroupCheckpoint implements StateMachine.Checkpoint {
+    private static final int VERSION = 2;
+
+    private enum Kind {
+        HEADER,
+        PREPARED,
+        LEDGER,
+        SHARE
+    }
+
+    private record Source(byte[] prefix, Iterable<byte[]> chunks) {}
+
+    private final Deque<Source> sources = new ArrayDeque<>();
+    private byte[] prefix = {};
+    private Iterator<byte[]> chunks = Collections.emptyIterator();
+
+    public GroupCheckpoint(GroupState state, int chunkBytes) {
+        var header = new ByteWriter()
+                .writeVarint(VERSION)
+                .writeVarint(state.index)
+                .writeVarint(state.last)
+                .writeVarint(state.highestPartner);
+        add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
+        List<Consumer<ByteWriter>> prepared =
+                state.undecided.all().stream().map(Prepared::freeze).toList();
+        add(
+                prefix(Kind.PREPARED),
+                prepared.stream().map(GroupCheckpoint::encode).iterator());
+        add(prefix(Kind.LEDGER), state.ledger.chunks(chunkBytes));
+        state.shares.forEach((id, share) -> {
+            ShareCopy copy = share.freeze();
+            sources.add(new Source(prefix(Kind.SHARE).writeVarint(id).toArray(), () -> copy.chunks(chunkBytes)));
+        });
+    }
+
+    @Override
+    public byte @Nullable [] nextChunk() {
+        while (!chunks.hasNext()) {
+            Source next = sources.poll();
+            if (next == null) {
+                return null;
+            }
+            prefix = next.prefix();
+            chunks = next.chunks().iterator();
+        }
+        byte[] chunk = chunks.next();
+        return new ByteWriter(prefix.length + chunk.length)
+                .writeRaw(prefix)
+                .writeRaw(chunk)
+                .toArray();
+    }
+
+    /** Adds one chunk to a state that started empty. */
+    public static void load(GroupState state, byte[] chunk) {
+        state.closed = null;
+        var in = new ByteReader(chunk);
+        switch (in.readEnum(Kind.values())) {
+            case HEADER -> {
+                ByteReader.require(in.readInt() == VERSION, "the checkpoint was written by another version of Hawser");
+                state.index = in.readVarint();
+                state.last = in.readVarint();
+                state.highestPartner = in.readInt();
+            }
+            case PREPARED -> state.undecided.add(Prepared.read(in));
+            case LEDGER -> state.ledger.load(in);
+            case SHARE -> state.shareToWrite(in.readInt()).load(in);
+        }
+        in.expectEnd();
+    }
+
+    private void add(ByteWriter start, Iterator<byte[]> frozen) {
+        sources.add(new Source(start.toArray(), () -> frozen));
+    }
+
+    private static ByteWriter prefix(Kind kind) {
+        return new ByteWriter(8).writeEnum(kind);
+    }
+
+    private static byte[] encode(Consumer<ByteWriter> encoder) {
+        var out = new ByteWriter();
+        encoder.accept(out);
+        return out.toArray();
+    }
+}

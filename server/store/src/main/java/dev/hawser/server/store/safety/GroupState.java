@@ -1,0 +1,131 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.ledger.Ledger;
+import org.jspecify.annotations.Nullable;
+
+/** All that a group's replicas agree on. Only an {@link Applier} changes that. */
+public final class GroupState {
+
+    final IntMap<ShareObjects> shares = new IntMap<>();
+    final Undecided undecided = new Undecided();
+    final Ledger ledger = new Ledger();
+    final long bornAfter;
+
+    /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
+    final ByteWriter feedRoom = new ByteWriter();
+
+    final ByteWriter entryRoom = new ByteWriter();
+
+    private final ShareObjects neverWritten = new ShareObjects();
+    long index;
+    long last;
+    int highestPartner;
+
+    /** Worked out once after each batch, as that looks at every undecided attempt. */
+    @Nullable
+    ClosedTimes closed;
+
+    /** Makes an empty state that takes only ids born after the time, as older ones may have been resolved without it. */
+    public GroupState(long bornAfter) {
+        this.bornAfter = bornAfter;
+    }
+
+    /** Returns the index of the last batch applied, or 0. */
+    public long index() {
+        return index;
+    }
+
+    /** Returns the highest time that the group has given out or learned. */
+    public long last() {
+        return last;
+    }
+
+    /** Returns the time for each share at or below which nothing more will enter its log. */
+    public ClosedTimes closed() {
+        if (closed == null) {
+            closed = ClosedTimes.of(last, undecided.holdsBelow(last));
+        }
+        return closed;
+    }
+
+    /** Returns what {@link #closed} would be after an empty batch with this stamp. */
+    ClosedTimes closedThrough(long stamp) {
+        return stamp <= last ? closed() : ClosedTimes.of(stamp, undecided.holdsBelow(stamp));
+    }
+
+    /** Returns the time up to which every proposal of this group, past or future, has been decided. */
+    public long settled() {
+        return undecided.belowAll(last);
+    }
+
+    /** Returns the highest group that this one has shared an attempt with. */
+    public int highestPartner() {
+        return highestPartner;
+    }
+
+    public Undecided undecided() {
+        return undecided;
+    }
+
+    /** Returns a share's objects. A share that was never written is empty, and takes no room. */
+    public ShareObjects share(int id) {
+        ShareObjects share = shares.get(id);
+        return share == null ? neverWritten : share;
+    }
+
+    ShareObjects shareToWrite(int id) {
+        ShareObjects share = shares.get(id);
+        if (share == null) {
+            share = new ShareObjects();
+            shares.put(id, share);
+        }
+        return share;
+    }
+
+    public int shareCount() {
+        return shares.size();
+    }
+
+    public long objectCount() {
+        return shares.values().stream()
+                .mapToLong(share -> share.objects().size())
+                .sum();
+    }
+
+    /** Returns what the group has said of the attempt, or null if it has said nothing. */
+    public @Nullable Vote voteOn(AttemptId attempt) {
+        Prepared prepared = undecided.get(attempt);
+        if (prepared != null) {
+            return prepared.vote();
+        }
+        if (bornAfter > 0 && attempt.id().birth() <= bornAfter) {
+            return new Vote.No(Denial.of(Denial.Reason.ID_UNUSABLE));
+        }
+        return ledger.voteOn(attempt);
+    }
+
+    /** Tells what became of an id, which must have been fenced: for that adopter, or with 0, for good. */
+    public ToLane.Fenced findingOn(TxId id, long adopter, int group) {
+        long time = ledger.commitTimeOf(id);
+        ToLane.Finding finding;
+        if (time > 0) {
+            finding = ToLane.Finding.COMMITTED;
+        } else if (undecided.hasAttemptOf(id)) {
+            finding = ToLane.Finding.UNDECIDED;
+        } else if (id.birth() < ledger.floor()) {
+            finding = ToLane.Finding.EXPIRED;
+        } else {
+            finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
+        }
+        return new ToLane.Fenced(id, group, finding, time, adopter);
+    }
+}

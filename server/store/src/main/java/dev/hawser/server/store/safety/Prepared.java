@@ -1,0 +1,135 @@
+package dev.hawser.server.store.safety;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.store.claims.Stakes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An attempt on several groups that this one has voted yes on. It never expires: only a decision ends it. */
+public final class Prepared {
+    private static final int FEW_CLAIMS = 24;
+
+    private final AttemptId id;
+    private final List<Integer> groups;
+    private final Attempt attempt;
+    private final long proposal;
+    private final List<Claim> claims;
+    private final Stakes stakes;
+    private final boolean writes;
+    private long earliestTime;
+    private boolean parked;
+
+    Prepared(List<Integer> groups, Attempt attempt, long proposal) {
+        this.groups = groups;
+        this.attempt = attempt.detached();
+        this.proposal = proposal;
+        this.earliestTime = proposal;
+
+        id = AttemptId.of(attempt);
+        stakes = new Stakes(this.attempt);
+        claims = withoutCoveredReads(Claim.of(attempt));
+        writes = !attempt.writesNothing();
+    }
+
+    /** A write's mark keeps off all that a read's would, and most attempts write just what they have read. */
+    private static List<Claim> withoutCoveredReads(List<Claim> claims) {
+        if (claims.size() > FEW_CLAIMS) {
+            return claims;
+        }
+        List<Claim> needed = new ArrayList<>(claims.size());
+        for (Claim claim : claims) {
+            if (claim.mode() != Claim.Mode.READ || !isWritten(claim, claims)) {
+                needed.add(claim);
+            }
+        }
+        return needed;
+    }
+
+    private static boolean isWritten(Claim read, List<Claim> claims) {
+        for (Claim other : claims) {
+            if (other.mode() == Claim.Mode.WRITE
+                    && other.share() == read.share()
+                    && other.span().equals(read.span())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public AttemptId id() {
+        return id;
+    }
+
+    public List<Integer> groups() {
+        return groups;
+    }
+
+    public long proposal() {
+        return proposal;
+    }
+
+    /** Returns the vote that this group has logged. */
+    public Vote vote() {
+        return new Vote.Yes(proposal);
+    }
+
+    /** Returns the lowest time at which it could commit: its proposal, until the others' are known. */
+    public long earliestTime() {
+        return earliestTime;
+    }
+
+    public boolean isParked() {
+        return parked;
+    }
+
+    /** Tells whether the closed times of the shares that it writes must stay below its time. */
+    public boolean holdsViewsBack() {
+        return writes && !parked;
+    }
+
+    Attempt attempt() {
+        return attempt;
+    }
+
+    Stakes stakes() {
+        return stakes;
+    }
+
+    List<Claim> claims() {
+        return claims;
+    }
+
+    void raiseTo(long commitTime) {
+        earliestTime = Math.max(earliestTime, commitTime);
+    }
+
+    void park() {
+        invariant(!parked, "%s is parked twice", id);
+        parked = true;
+    }
+
+    /** Returns an encoder of the attempt as it is now, which any thread may run. */
+    Consumer<ByteWriter> freeze() {
+        long earliestNow = earliestTime;
+        boolean parkedNow = parked;
+        return out -> {
+            attempt.write(out.writeInts(groups));
+            out.writeVarint(proposal).writeVarint(earliestNow).writeBoolean(parkedNow);
+        };
+    }
+
+    static Prepared read(ByteReader in) {
+        var prepared = new Prepared(in.readList(ByteReader::readInt), Attempt.read(in), in.readVarint());
+        prepared.earliestTime = in.readVarint();
+        prepared.parked = in.readBoolean();
+        return prepared;
+    }
+}

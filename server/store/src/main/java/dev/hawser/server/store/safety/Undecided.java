@@ -1,0 +1,87 @@
+package dev.hawser.server.store.safety;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.store.claims.ClaimTable;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts that a group has prepared and not yet decided, and their marks. */
+public final class Undecided {
+    private final Map<AttemptId, Prepared> attempts = new LinkedHashMap<>();
+    private final ClaimTable<Prepared> marks = new ClaimTable<>(Comparator.comparing(Prepared::id));
+
+    public @Nullable Prepared get(AttemptId id) {
+        return attempts.get(id);
+    }
+
+    public Collection<Prepared> all() {
+        return Collections.unmodifiableCollection(attempts.values());
+    }
+
+    public ClaimTable<Prepared> marks() {
+        return marks;
+    }
+
+    void add(Prepared prepared) {
+        invariant(attempts.put(prepared.id(), prepared) == null, "%s is prepared twice", prepared.id());
+        marks.add(prepared.claims(), prepared);
+    }
+
+    @Nullable
+    Prepared remove(AttemptId id) {
+        Prepared prepared = attempts.remove(id);
+        if (prepared != null) {
+            marks.remove(prepared.claims(), prepared);
+        }
+        return prepared;
+    }
+
+    boolean hasAttemptOf(TxId id) {
+        return attempts.keySet().stream().anyMatch(attempt -> attempt.id().equals(id));
+    }
+
+    /** Returns the lowest proposal of the attempts that hold views back, or the highest of all times. */
+    public long lowestHoldingProposal() {
+        long lowest = Long.MAX_VALUE;
+        for (Prepared prepared : attempts.values()) {
+            if (prepared.holdsViewsBack()) {
+                lowest = Math.min(lowest, prepared.proposal());
+            }
+        }
+        return lowest;
+    }
+
+    /** Returns the time, lowered to lie below the proposal of each attempt. */
+    long belowAll(long time) {
+        long result = time;
+        for (Prepared prepared : attempts.values()) {
+            result = Math.min(result, prepared.proposal() - 1);
+        }
+        return result;
+    }
+
+    /** Returns the shares whose logs could still get an entry at or below the time, and how far each is complete. */
+    NavigableMap<Integer, Long> holdsBelow(long time) {
+        NavigableMap<Integer, Long> heldByShare = new TreeMap<>();
+        for (Prepared prepared : attempts.values()) {
+            if (prepared.holdsViewsBack() && prepared.earliestTime() <= time) {
+                for (Part part : prepared.attempt().parts()) {
+                    if (!part.writes().isEmpty()) {
+                        heldByShare.merge(part.share(), prepared.earliestTime() - 1, Math::min);
+                    }
+                }
+            }
+        }
+        return heldByShare;
+    }
+}

@@ -1,0 +1,20 @@
+/**
+ * The rules of a group on which the promises rest. Only these classes vote, fix a time or end an attempt. They have no clock and no
+ * tunable, so their argument holds however slow or ill-tuned everything around them is. The rest of the store is policy. It may delay
+ * an attempt, order attempts, ask for a no to be logged, or suggest a time, and nothing more.
+ *
+ * <p>Read them in this order:
+ *
+ * <ol>
+ *   <li>{@link dev.hawser.server.store.safety.Validator} says whether an attempt may commit.
+ *   <li>{@link dev.hawser.server.store.safety.Applier} is the commit protocol as every replica runs it from the log.
+ *   <li>{@link dev.hawser.server.store.safety.Voter} is the little that a leader may say without the log.
+ *   <li>{@link dev.hawser.server.store.safety.Stamps} gives batches their times, and lets a leader close time ahead of the log.
+ * </ol>
+ *
+ * <p>The other classes hold the state that these four work on, and bound what an attempt may cost.
+ */
+@NullMarked
+package dev.hawser.server.store.safety;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,70 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A group's state, driven one command at a time, with one share. */
+public final class ScriptedGroup {
+    public static final int SHARE = 1;
+
+    private GroupState state = new GroupState(0);
+    private long births;
+
+    public GroupState state() {
+        return state;
+    }
+
+    /** Makes an attempt on the present closed state. Each step is a read (a span), a guard or a write. */
+    public Attempt attempt(Object... steps) {
+        var part = new Part(SHARE, only(Span.class, steps), only(Guard.class, steps), only(Write.class, steps));
+        births++;
+        return new Attempt(new TxId(0, 1, births), 1, births, state.closed().lowest(), 0, List.of(part));
+    }
+
+    public @Nullable Vote commit(Attempt attempt) {
+        return apply(new Command.Validate(List.of(1), attempt, true));
+    }
+
+    public @Nullable Vote prepare(Attempt attempt) {
+        return apply(new Command.Validate(List.of(1, 2), attempt, false));
+    }
+
+    public @Nullable Vote apply(Command command) {
+        // Through the encoding, as a follower gets it.
+        ByteWriter out = Batch.header(state.last() + 10, 0, new ByteWriter());
+        command.write(out);
+        return Applier.apply(state, state.index() + 1, Batch.decode(out.toArray()))
+                .votes()
+                .get(0);
+    }
+
+    public void restartFromCheckpoint() {
+        var checkpoint = new GroupCheckpoint(state, 16);
+        state = new GroupState(0);
+        for (byte[] chunk = checkpoint.nextChunk(); chunk != null; chunk = checkpoint.nextChunk()) {
+            GroupCheckpoint.load(state, chunk);
+        }
+    }
+
+    public static Change.Put put(Key key) {
+        return new Change.Put(key, Counter.holding(1));
+    }
+
+    private static <T> List<T> only(Class<T> type, Object[] steps) {
+        return Arrays.stream(steps).filter(type::isInstance).map(type::cast).toList();
+    }
+}
