@@ -76,16 +76,18 @@ public final class Server {
     private final @Nullable LocalReplicas replicas;
     private final @Nullable Gateway gateway;
     private final Shutdown shutdown;
+    private final DiskWatch diskWatch = new DiskWatch();
     private final List<Timer> timers = new ArrayList<>();
 
     private volatile @Nullable String logFailure;
+    private volatile boolean diskHangs;
     private volatile boolean ready;
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         Member self = settings.self();
         mesh = new Bypasses(world.mesh());
         loop = world.loop("control");
-        Loop chores = world.loop("disk-chores");
+        Loop chores = diskWatch.watch(world.loop("disk-chores"));
         var clock = new ClusterClock(loop::nowMicros);
         leaders = new Leaders(loop::nowMicros);
         courier = new Courier(mesh, loop, clock);
@@ -168,7 +170,7 @@ public final class Server {
     }
 
     /**
-     * Tells whether the server is a member of its cluster, and votes in every group that counts on it, so that the
+     * Tells whether the server is a member of its cluster, has a working disk, and votes in every group that counts on it, so that the
      * next server can be restarted. Any thread may ask.
      */
     public boolean isReady() {
@@ -222,7 +224,8 @@ public final class Server {
             replicas.reconcile();
         }
         Directory directory = control.copy().latest();
-        ready = diskFailure() == null
+        watchDisk();
+        ready = isDiskWorking()
                 && directory != null
                 && membership.isMember()
                 && (replicas == null || replicas.isCaughtUp(directory.layout()))
@@ -232,9 +235,23 @@ public final class Server {
     private Heartbeats.Fitness fitness() {
         boolean takesProcesses = gateway != null && isReady();
         int processes = gateway == null ? 0 : gateway.processes();
-        return replicas == null || shutdown.hasBegun() || diskFailure() != null
+        return replicas == null || shutdown.hasBegun() || !isDiskWorking()
                 ? new Heartbeats.Fitness(false, List.of(), takesProcesses, processes)
                 : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, processes);
+    }
+
+    private void watchDisk() {
+        boolean hangs = diskWatch.tick(TICK_MICROS) >= ServerSettings.STALL_MICROS;
+        if (hangs && !diskHangs) {
+            LOG.warn("The disk has not answered for seconds, so this server is not ready");
+        } else if (diskHangs && !hangs) {
+            LOG.info("The disk answers again");
+        }
+        diskHangs = hangs;
+    }
+
+    private boolean isDiskWorking() {
+        return diskFailure() == null && !diskHangs;
     }
 
     private @Nullable String diskFailure() {
@@ -260,6 +277,7 @@ public final class Server {
                                 isReady(),
                                 control.copy().version(),
                                 diskFailure(),
+                                diskHangs,
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 gatewayReport.orElse(null)));
     }
@@ -270,8 +288,8 @@ public final class Server {
     }
 
     private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {
-        Loop log = world.loop(LOG_LOOP);
-        Loop checkpoints = world.loop("disk-checkpoints");
+        Loop log = diskWatch.watch(world.loop(LOG_LOOP));
+        Loop checkpoints = diskWatch.watch(world.loop("disk-checkpoints"));
         return Replication.open(world.disk(), world.mesh(), log, checkpoints, settings.replication(), failure -> {
             LOG.error("The disk has failed, so this server's replicas have stopped. Mend it, and restart", failure);
             logFailure = failure.toString();

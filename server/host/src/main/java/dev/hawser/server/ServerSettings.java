@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.GatewaySettings;
@@ -22,6 +23,9 @@ public record ServerSettings(
         ReplicationSettings replication,
         StoreSettings store,
         GatewaySettings gateway) {
+
+    /** A loop that takes no work for so long hangs, and a replica that lacks what was committed so long ago is far behind. */
+    public static final long STALL_MICROS = Micros.ofSeconds(5);
 
     /** Returns the settings of a small server. */
     public static ServerSettings of(Member self, List<Integer> seeds) {

@@ -63,7 +63,22 @@ final class GroupView {
         return entry.led()
                 && !entry.isMoving()
                 && leader == entry.preferredLeader()
-                && entry.wanted().stream().allMatch(server -> server == leader || roleOf(server) == Role.FOLLOWER);
+                && entry.wanted().stream().allMatch(server -> server == leader || roleOf(server) == Role.FOLLOWER)
+                && entry.wanted().stream().noneMatch(this::isFarBehind);
+    }
+
+    /**
+     * Tells whether a voter on the server lacks what the leader knew to be committed seconds ago. A count of entries
+     * would not do, as a busy group commits many while the servers are being asked.
+     */
+    boolean isFarBehind(int server) {
+        ReplicaReport replica = byServer.get(server);
+        ReplicaReport leading = byServer.get(leader);
+        return replica != null
+                && leading != null
+                && roleOf(server) != Role.LEARNER
+                && roleOf(server) != Role.STOPPED
+                && replica.status().appliedIndex() < leading.overdueIndex();
     }
 
     GroupStatus status(Shares shares) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directoryVersion the version of its copy of the directory, or 0 if it has none
  * @param diskFailure why it cannot write to its disk, if it cannot
+ * @param diskHangs whether some work on its disk has not returned for seconds
  * @param gateway null if it is no gateway
  */
 public record ServerReport(
@@ -17,5 +18,6 @@ public record ServerReport(
         boolean ready,
         long directoryVersion,
         @Nullable String diskFailure,
+        boolean diskHangs,
         List<ReplicaReport> replicas,
         @Nullable GatewayReport gateway) {}

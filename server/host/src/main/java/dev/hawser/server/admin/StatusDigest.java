@@ -81,6 +81,18 @@ final class StatusDigest {
                 problems.add(
                         "the disk of server %d has failed (%s). Make room on it or replace it, and restart the server"
                                 .formatted(server.id(), reply.report().diskFailure()));
+            } else if (reply.report().diskHangs()) {
+                problems.add("the disk of server %d hangs. Check it, and restart no other server meanwhile"
+                        .formatted(server.id()));
+            }
+            List<Integer> behind = groups.stream()
+                    .filter(group -> group.isFarBehind(server.id()))
+                    .map(group -> group.entry.number())
+                    .toList();
+            if (!behind.isEmpty()) {
+                problems.add(("server %d is far behind in groups %s. Restart no other server until it has caught up. If"
+                                + " it does not, check its disk, its network and its load")
+                        .formatted(server.id(), behind));
             }
         }
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {

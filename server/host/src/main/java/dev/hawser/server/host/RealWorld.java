@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.Server;
+import dev.hawser.server.ServerSettings;
 import dev.hawser.server.World;
 import dev.hawser.server.admin.Usage;
 import dev.hawser.server.host.config.ServerConfig;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** The threads, sockets and files of one server. */
 final class RealWorld implements World, AutoCloseable {
     private static final String BLOCKING_PREFIX = "disk";
-    private static final int HEALTH_TIMEOUT_SECONDS = 5;
 
     private final int server;
     private final Disk disk;
@@ -78,7 +78,7 @@ final class RealWorld implements World, AutoCloseable {
                         .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> true)
-                .completeOnTimeout(false, HEALTH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .completeOnTimeout(false, ServerSettings.STALL_MICROS, TimeUnit.MICROSECONDS)
                 .join();
     }
 

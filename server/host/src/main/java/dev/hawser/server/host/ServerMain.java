@@ -18,7 +18,6 @@ public final class ServerMain {
     public static final String WARM_UP_PROPERTY = "hawser.warmUp";
 
     private static final int FAILED = 70;
-    private static final String MONITOR_REQUEST_SECONDS = "10";
 
     private ServerMain() {}
 
@@ -35,8 +34,6 @@ public final class ServerMain {
     /** Runs a server until the process is told to end, and never returns. */
     public static void run(ServerConfig config) throws InterruptedException {
         Logging.configure(config.logLevel());
-        // Without a limit, a few requests that never end would hold all of the monitor's threads.
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MONITOR_REQUEST_SECONDS);
         Logger log = LoggerFactory.getLogger(ServerMain.class);
         if (!"false".equals(System.getProperty(WARM_UP_PROPERTY))) {
             startWarmUp(log);

@@ -4,19 +4,26 @@ import dev.hawser.replication.ReplicaStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Tells whether a replica has applied what was committed a few looks ago. Under load it never has the very latest. */
+/** Tells whether a replica has applied what was committed a while ago. Under load it never has the very latest. */
 final class Lateness {
-    /** A steward looks ten times a second. */
-    private static final int LOOKS_ALLOWED = 3;
-
+    private final long looksAllowed;
     private final Deque<Long> committedAtLooks = new ArrayDeque<>();
 
-    /** Takes the next look, and tells whether the replica is in step. */
+    Lateness(long allowedMicros) {
+        looksAllowed = allowedMicros / Steward.PERIOD_MICROS;
+    }
+
+    /** Takes a steward's next look, and tells whether the replica is in step. */
     boolean look(ReplicaStatus status) {
         committedAtLooks.add(status.committedIndex());
-        if (committedAtLooks.size() > LOOKS_ALLOWED + 1) {
+        if (committedAtLooks.size() > looksAllowed + 1) {
             committedAtLooks.remove();
         }
         return status.appliedIndex() >= committedAtLooks.element();
+    }
+
+    /** Returns an index that has been committed for all of the allowed time, or 0 if it has not looked for so long. */
+    long overdueIndex() {
+        return committedAtLooks.size() > looksAllowed ? committedAtLooks.element() : 0;
     }
 }

@@ -1,10 +1,12 @@
 package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.server.ServerSettings;
 import dev.hawser.server.directory.GroupEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The control loop's handle on a replica that runs on another loop. */
 final class LocalReplica {
+    private static final long IN_STEP_MICROS = Micros.ofMillis(300);
 
     final Loop loop;
 
@@ -22,9 +25,11 @@ final class LocalReplica {
     final Errand discarding = new Errand();
     private final int self;
     private final CompletableFuture<Steward> steward = new CompletableFuture<>();
-    private final Lateness lateness = new Lateness();
+    private final Lateness toLead = new Lateness(IN_STEP_MICROS);
+    private final Lateness toCount = new Lateness(ServerSettings.STALL_MICROS);
     private volatile @Nullable ReplicaStatus status;
     private volatile boolean inStep;
+    private volatile boolean farBehind;
 
     LocalReplica(Control control, ReplicaHost host, Tenant.Factory tenants, GroupEntry group, Loop loop) {
         this.loop = loop;
@@ -39,13 +44,27 @@ final class LocalReplica {
     }
 
     private void onStatus(ReplicaStatus latest) {
-        inStep = lateness.look(latest);
+        inStep = toLead.look(latest);
+        toCount.look(latest);
+        farBehind = latest.appliedIndex() < toCount.overdueIndex();
         status = latest;
     }
 
     /** Runs the task on the replica's loop, where the replica has started by then. */
     void tell(Consumer<Steward> task) {
         loop.execute(() -> task.accept(steward.join()));
+    }
+
+    /** Returns a report, which completes on the replica's loop. */
+    CompletableFuture<ReplicaReport> report() {
+        var report = new CompletableFuture<ReplicaReport>();
+        tell(steward -> report.complete(steward.report(toCount.overdueIndex())));
+        return report;
+    }
+
+    /** Tells whether it knows that it is far behind. One that gets no entries may not know. */
+    boolean isFarBehind() {
+        return farBehind;
     }
 
     boolean isLeading() {

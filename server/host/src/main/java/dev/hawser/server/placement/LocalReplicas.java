@@ -86,9 +86,9 @@ public final class LocalReplicas {
                         .toList();
     }
 
-    /** Tells whether this server votes in every group that counts on it. */
+    /** Tells whether this server votes, and keeps up, in every group that counts on it. */
     public boolean isCaughtUp(Layout layout) {
-        List<Integer> voting = groupsWhere(LocalReplica::isCaughtUpVoter);
+        List<Integer> voting = groupsWhere(replica -> replica.isCaughtUpVoter() && !replica.isFarBehind());
         return layout.groups().stream()
                 .filter(group -> group.wanted().contains(control.self()) && !group.isMoving())
                 .allMatch(group -> voting.contains(group.number()));
@@ -104,13 +104,7 @@ public final class LocalReplicas {
 
     /** Asks each replica for a report, which completes on its loop. */
     public List<CompletableFuture<ReplicaReport>> reports() {
-        List<CompletableFuture<ReplicaReport>> reports = new ArrayList<>();
-        for (LocalReplica replica : running.values()) {
-            var report = new CompletableFuture<ReplicaReport>();
-            replica.tell(steward -> report.complete(steward.report()));
-            reports.add(report);
-        }
-        return reports;
+        return running.values().stream().map(LocalReplica::report).toList();
     }
 
     /** Starts handing over every group that this server leads. */

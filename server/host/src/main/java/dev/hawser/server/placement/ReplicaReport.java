@@ -4,6 +4,13 @@ import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.server.store.GroupReport;
 import org.jspecify.annotations.Nullable;
 
-/** What one replica is doing. Group 0 has no store. */
+/**
+ * What one replica is doing. Group 0 has no store.
+ *
+ * @param overdueIndex an index that was committed so long ago that a replica which lacks it is far behind
+ */
 public record ReplicaReport(
-        int group, ReplicaStatus status, @Nullable GroupReport store) {}
+        int group,
+        ReplicaStatus status,
+        long overdueIndex,
+        @Nullable GroupReport store) {}

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * voters and the leader that the directory wants.
  */
 final class Steward {
-    private static final long PERIOD_MICROS = Micros.ofMillis(100);
+    static final long PERIOD_MICROS = Micros.ofMillis(100);
     private static final long HAND_OVER_PAUSE_MICROS = Micros.ofSeconds(3);
     private static final long FIRST_HAND_OVER_PAUSE_MICROS = Micros.ofSeconds(1);
     private static final long URGENT_HAND_OVER_PAUSE_MICROS = Micros.ofMillis(500);
@@ -49,8 +49,8 @@ final class Steward {
         timer = loop.every(PERIOD_MICROS, this::tick);
     }
 
-    ReplicaReport report() {
-        return new ReplicaReport(group, replica.status(), tenant.report());
+    ReplicaReport report(long overdueIndex) {
+        return new ReplicaReport(group, replica.status(), overdueIndex, tenant.report());
     }
 
     void forceRejoin() {

@@ -63,6 +63,11 @@ public final class SimulatedProcess {
         loop.stall(micros);
     }
 
+    /** Holds up the loop with this name. */
+    public void stall(String name, long micros) {
+        loops.stream().filter(loop -> loop.toString().equals(host + '/' + name)).forEach(loop -> loop.stall(micros));
+    }
+
     /** Ends any pause or stall. */
     public void resume() {
         pausedUntilMicros = 0;

@@ -7,6 +7,8 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.admin.ClusterStatus;
@@ -34,7 +36,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,6 +55,31 @@ final class Site {
     private final Map<Integer, Member> members = new TreeMap<>();
     private final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
     private final Map<Integer, Running> running = new TreeMap<>();
+    private final Set<Integer> starved = new TreeSet<>();
+
+    private record Starving(Mesh mesh, Set<Integer> starved) implements Mesh {
+        @Override
+        public int self() {
+            return mesh.self();
+        }
+
+        @Override
+        public void send(Mailbox to, byte[] message) {
+            if (to.kind() != Mailbox.Kind.RAFT || message.length < 128 || !starved.contains(to.server())) {
+                mesh.send(to, message);
+            }
+        }
+
+        @Override
+        public void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver) {
+            mesh.open(kind, number, loop, receiver);
+        }
+
+        @Override
+        public void close(Mailbox.Kind kind, int number) {
+            mesh.close(kind, number);
+        }
+    }
 
     private record Running(SimulatedProcess process, Server server) {}
 
@@ -106,7 +135,10 @@ final class Site {
     void start(int id) {
         SimulatedProcess process = newProcess(host(id));
         var world = new BareWorld(
-                name -> process.newLoop(name, 100), meshes.join(id, process), disk(id).mount(process), new Usage(1, 2));
+                name -> process.newLoop(name, 100),
+                new Starving(meshes.join(id, process), starved),
+                disk(id).mount(process),
+                new Usage(1, 2));
         ServerSettings settings = ServerSettings.of(Objects.requireNonNull(members.get(id)), List.of(1, 2, 3))
                 .withReplication(ReplicationSettings.tiny());
         try {
@@ -146,6 +178,16 @@ final class Site {
 
     Server server(int id) {
         return Objects.requireNonNull(running.get(id)).server();
+    }
+
+    SimulatedProcess process(int id) {
+        return Objects.requireNonNull(running.get(id)).process();
+    }
+
+    /** Lets a server's replicas hear their leaders, but get no large entry. Returns what mends it. */
+    Runnable loseLargeRaftMessagesTo(int id) {
+        starved.add(id);
+        return () -> starved.remove(id);
     }
 
     Runnable isolate(int id) {
