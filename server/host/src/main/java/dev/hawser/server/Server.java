@@ -24,6 +24,7 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
@@ -106,7 +107,15 @@ public final class Server {
             catalog.learn(directory.layout());
         });
 
-        var tenants = new Tenants(control, courier, mesh, clock, leaders, catalog, settings.store());
+        var tenants = new Tenants(
+                control,
+                courier,
+                mesh,
+                clock,
+                leaders,
+                catalog,
+                settings.store(),
+                new MemoryBudget(MemoryBudget.DEFAULT_BYTES));
         replicas = self.store()
                 ? new LocalReplicas(
                         control, openLogs(settings, world), tenants, loops(world, "store-", settings.storeLoops()))

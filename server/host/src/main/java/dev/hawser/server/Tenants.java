@@ -7,6 +7,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.group.DirectoryMachine;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -26,7 +27,8 @@ record Tenants(
         ClusterClock clock,
         Leaders leaders,
         Roster roster,
-        StoreSettings settings)
+        StoreSettings settings,
+        MemoryBudget memory)
         implements Tenant.Factory {
 
     @Override
@@ -34,7 +36,7 @@ record Tenants(
         return group.number() == Directory.GROUP
                 ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy()))
                 : new OfStore(new StoreGroup(
-                        group.number(), group.bornAfter(), loop, mesh, clock, leaders, roster, settings));
+                        group.number(), group.bornAfter(), loop, mesh, clock, leaders, roster, settings, memory));
     }
 
     private record OfDirectory(DirectoryMachine machine) implements Tenant {

@@ -31,6 +31,8 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
      */
     public static final int ADOPTED_BASE = 1 << 30;
 
+    private static final int HELD_BYTES_PER_ITEM = 64;
+
     /** Returns the same attempt, without the hold on the message that it was read from. */
     public Attempt detached() {
         return new Attempt(id, number, rank, snapshot, heardThrough, new ArrayList<>(parts));
@@ -42,6 +44,15 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
             count += part.reads().size() + part.guards().size() + part.writes().size();
         }
         return count;
+    }
+
+    /** Returns about how much memory it takes once it is decoded, which can be ten times its size on the wire. */
+    public int heldBytes() {
+        int bytes = HELD_BYTES_PER_ITEM * itemCount();
+        for (Part part : parts) {
+            bytes += part.payloadBytes();
+        }
+        return bytes;
     }
 
     public boolean writesNothing() {

@@ -3,6 +3,7 @@ package dev.hawser.kernel.commit;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
@@ -24,6 +25,27 @@ public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> 
 
     public boolean isEmpty() {
         return reads.isEmpty() && guards.isEmpty() && writes.isEmpty();
+    }
+
+    /** Returns the size of its keys and fields. */
+    int payloadBytes() {
+        int bytes = 0;
+        for (Span read : reads) {
+            bytes += read.from().length()
+                    + (read instanceof KeyRange range ? range.to().length() : 0);
+        }
+        for (Guard guard : guards) {
+            bytes += guard.key().length() + (guard instanceof Guard.Matches matches ? matches.fields().length : 0);
+        }
+        for (Write write : writes) {
+            bytes += write.key().length() + write.fieldBytes();
+            if (write instanceof Write.Place place) {
+                bytes += place.element().length() + place.anchor().length();
+            } else if (write instanceof Write.Unplace unplace) {
+                bytes += unplace.element().length();
+            }
+        }
+        return bytes;
     }
 
     public void write(ByteWriter out) {

@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.sessions.Lane;
 import dev.hawser.server.gateway.sessions.Reception;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Leaders;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class Gateway {
                 authenticator,
                 hub,
                 reception,
+                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
                 new AtomicLong(),
                 new AtomicInteger());
         for (Loop loop : laneLoops) {

@@ -10,8 +10,11 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Validate;
 import dev.hawser.server.peers.Vote;
@@ -61,7 +64,7 @@ class LimitsTest {
 
     @Test
     void identitiesWithManySessionsCannotTakeALanesLastRoomForWork() {
-        var budget = new Budget(1_000, 1_000, 1 << 20);
+        var budget = new Budget(1_000, 1_000, new MemoryBudget(1 << 20));
         for (int session = 0; session < 100; session++) {
             Budget.Account greedy = budget.newAccount(new Identity("greedy", session % 2, Identity.FOREVER, List.of()));
             IntStream.range(0, 1_000).forEach(i -> greedy.tryTake(1));
@@ -70,6 +73,32 @@ class LimitsTest {
         assertThat(budget.newAccount(new Identity("modest", 2, Identity.FOREVER, List.of()))
                         .tryTake(1))
                 .isTrue();
+    }
+
+    @Test
+    void largeAttemptsOfOneIdentityLeaveRoomForItsSmallOnesAndForOthersLargeOnes() {
+        var roomy = new Scene();
+        List<Grant> everything = List.of(new Grant(Right.WRITE, "*"));
+        roomy.identities.put("greedy", new Identity("greedy", 1, Identity.FOREVER, everything));
+        roomy.identities.put("other", new Identity("other", 2, Identity.FOREVER, everything));
+        List<Span> reads = Collections.nCopies(240_000, Key.of("abc"));
+        List<Part> large = List.of(new Part(roomy.yard.id(), reads, List.of(), List.of(Scene.set("k", 1))));
+        List<ScriptedProcess> greedy = IntStream.range(0, 12)
+                .mapToObj(i -> roomy.processAs("greedy", roomy.yard))
+                .toList();
+        ScriptedProcess modest = roomy.processAs("greedy", roomy.yard);
+        ScriptedProcess other = roomy.processAs("other", roomy.yard);
+
+        greedy.forEach(one -> one.say(new ToGateway.Submit(new Attempt(roomy.newId(1), 1, 0, Scene.START, 0, large))));
+        modest.say(new ToGateway.Submit(roomy.attempt(roomy.newId(1), roomy.yard)));
+        other.say(new ToGateway.Submit(new Attempt(roomy.newId(2), 1, 0, Scene.START, 0, large)));
+
+        assertThat(greedy.stream().flatMap(one -> one.take(Refused.class).stream()))
+                .hasSize(8)
+                .allMatch(refused -> refused.problem().code() == Code.OVERLOADED);
+        assertThat(roomy.first.take(Validate.class))
+                .extracting(validate -> validate.attempt().id().owner())
+                .containsExactly(1, 1, 1, 1, 1, 2);
     }
 
     @Test

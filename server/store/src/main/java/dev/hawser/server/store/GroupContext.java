@@ -3,13 +3,18 @@ package dev.hawser.server.store;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;
 
-/** What all parts of one group's replica are handed. */
+/**
+ * What all parts of one group's replica are handed.
+ *
+ * @param memory for the attempts that wait for votes, shared by all the server's leaders
+ */
 public record GroupContext(
         int group,
         Loop loop,
@@ -17,7 +22,8 @@ public record GroupContext(
         ClusterClock clock,
         Leaders leaders,
         Roster roster,
-        StoreSettings settings) {
+        StoreSettings settings,
+        MemoryBudget memory) {
     public long nowMicros() {
         return loop.nowMicros();
     }

@@ -9,6 +9,7 @@ import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -52,9 +53,11 @@ public final class StoreGroup {
             ClusterClock clock,
             Leaders leaders,
             Roster roster,
-            StoreSettings settings) {
+            StoreSettings settings,
+            MemoryBudget memory) {
         this.bornAfter = bornAfter;
-        context = new GroupContext(group, loop, new Courier(mesh, loop, clock), clock, leaders, roster, settings);
+        context =
+                new GroupContext(group, loop, new Courier(mesh, loop, clock), clock, leaders, roster, settings, memory);
         tail = new FeedTail(settings.feedTailBytes());
         state = new GroupState(bornAfter);
     }

@@ -3,6 +3,7 @@ package dev.hawser.server.store;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -25,7 +26,8 @@ public final class LoneServer implements Mesh, Roster {
                 clock,
                 new Leaders(loop::nowMicros),
                 this,
-                StoreSettings.DEFAULT);
+                StoreSettings.DEFAULT,
+                new MemoryBudget(MemoryBudget.DEFAULT_BYTES));
     }
 
     @Override

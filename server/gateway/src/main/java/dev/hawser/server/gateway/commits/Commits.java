@@ -17,6 +17,7 @@ import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
@@ -34,11 +35,11 @@ import org.jspecify.annotations.Nullable;
  * only makes sure that each of them gets its part, and reads the verdict off their votes.
  */
 public final class Commits {
-    private static final long MAX_BYTES_IN_FLIGHT = 256 << 20;
+
     private static final long BETTER_REASON_MICROS = Micros.ofMillis(200);
 
     private static final Problem OVERLOADED =
-            new Problem(Code.OVERLOADED, "too many commits are in flight; slow down and try again");
+            new Problem(Code.OVERLOADED, "too many commits, or too large ones, are in flight; slow down and try again");
     private static final Problem EXPIRED =
             new Problem(Code.INVALID, "the transaction's id is older than the cluster keeps outcomes");
 
@@ -49,11 +50,11 @@ public final class Commits {
     private final Map<AttemptId, InFlight> inFlight = new LinkedHashMap<>();
     private final Map<Integer, GroupLoad> loads = new HashMap<>();
 
-    public Commits(GatewaySettings settings, Routes routes, Turns turns, Counts counts) {
+    public Commits(GatewaySettings settings, Routes routes, Turns turns, Counts counts, MemoryBudget memory) {
         this.routes = routes;
         this.turns = turns;
         this.counts = counts;
-        this.budget = new Budget(settings.commitsPerLane(), settings.commitsPerSession(), MAX_BYTES_IN_FLIGHT);
+        this.budget = new Budget(settings.commitsPerLane(), settings.commitsPerSession(), memory);
     }
 
     public Committer newCommitter(Caller caller) {
@@ -79,7 +80,9 @@ public final class Commits {
         }
         var split = new Split(caller, attempt);
         problem = whyNotNow(from, attempt, split.groups());
-        if (problem != null || !from.account().tryTake(bytes)) {
+        // This lane keeps it encoded, but it is charged for what it will take in its leaders.
+        int heldBytes = attempt.heldBytes();
+        if (problem != null || !from.account().tryTake(heldBytes)) {
             refuse(caller, id, problem != null ? problem : OVERLOADED);
             return;
         }
@@ -89,8 +92,8 @@ public final class Commits {
         }
         long rank = Ranks.admit(attempt.rank(), routes.clock().now());
         List<Request> requests = requests(split, rank, bytes);
-        var flight =
-                new InFlight(attempt, rank, bytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
+        var flight = new InFlight(
+                attempt, rank, heldBytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
         inFlight.put(id, flight);
         sendIfAllAreLed(flight);
     }

@@ -1,43 +1,38 @@
 package dev.hawser.server.gateway.lane;
 
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.memory.MemoryBudget;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A limit on the number and size of one kind of work in a lane. A session may take no more than it leaves free, so a
- * lone one gets half, and however greedy some are there is room for a newcomer. An identity can have many sessions, so there is a {@link Reserve} too.
+ * A limit on how many pieces of one kind of work a lane has. A session may take no more than it leaves free, so a lone one
+ * gets half, and however greedy some are there is room for a newcomer. An identity can have many sessions, so there is a
+ * {@link Reserve} too. The memory for each piece comes from one budget for the whole gateway.
  */
 public final class Budget {
     private final int maxCount;
     private final int maxCountPerSession;
-    private final long maxBytes;
-    private final Map<Integer, Holding> byOwner = new HashMap<>();
-    private int count;
-    private long bytes;
+    private final MemoryBudget memory;
 
-    public Budget(int maxCount, int maxCountPerSession, long maxBytes) {
+    private final Map<Integer, Integer> countByOwner = new HashMap<>();
+    private int count;
+
+    public Budget(int maxCount, int maxCountPerSession, MemoryBudget memory) {
         this.maxCount = maxCount;
         this.maxCountPerSession = maxCountPerSession;
-        this.maxBytes = maxBytes;
+        this.memory = memory;
     }
 
     public Account newAccount(Identity identity) {
         return new Account(identity);
     }
 
-    /** What all sessions of one identity have taken. */
-    private static final class Holding {
-        int count;
-        long bytes;
-    }
-
     /** One session's part of the budget. */
     public final class Account {
-        private final int owner;
+        private final Integer owner;
         private final boolean admin;
         private int ownCount;
-        private long ownBytes;
 
         private Account(Identity identity) {
             owner = identity.owner();
@@ -45,44 +40,36 @@ public final class Budget {
         }
 
         /** Takes room for one more piece of work, if there is any. */
-        public boolean tryTake(int size) {
+        public boolean tryTake(int bytes) {
             if (ownCount >= Math.min(maxCountPerSession, maxCount - count)
-                    || ownBytes + size > maxBytes - bytes
-                    || isShutOut(size)) {
+                    || (!admin && Reserve.isClosedTo(countByOwner.getOrDefault(owner, 0), count, maxCount))
+                    || !memory.tryTake(holder(), bytes)) {
                 return false;
             }
-            add(1, size);
+            add(1);
             return true;
         }
 
-        public void giveBack(int size) {
-            add(-1, -size);
+        public void giveBack(int bytes) {
+            memory.giveBack(holder(), bytes);
+            add(-1);
         }
 
         public boolean isEmpty() {
             return ownCount == 0;
         }
 
-        private boolean isShutOut(int size) {
-            Holding held = admin ? null : byOwner.get(owner);
-            return held != null
-                    && (Reserve.isClosedTo(held.count, count, maxCount)
-                            || Reserve.isClosedTo(held.bytes, bytes + size, maxBytes));
+        /** Without access control every process is the same admin, so an admin's sessions each count for themselves. */
+        private Object holder() {
+            return admin ? this : owner;
         }
 
-        private void add(int pieces, int size) {
+        private void add(int pieces) {
             if (!admin) {
-                Holding held = byOwner.computeIfAbsent(owner, unused -> new Holding());
-                held.count += pieces;
-                held.bytes += size;
-                if (held.count == 0) {
-                    byOwner.remove(owner);
-                }
+                countByOwner.merge(owner, pieces, (held, more) -> held + more == 0 ? null : held + more);
             }
             ownCount += pieces;
-            ownBytes += size;
             count += pieces;
-            bytes += size;
         }
     }
 }

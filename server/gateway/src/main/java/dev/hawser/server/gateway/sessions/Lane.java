@@ -19,6 +19,7 @@ import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -37,7 +38,6 @@ public final class Lane {
     private static final int SPARE_WRITERS = 64;
     private static final int MAX_REQUESTS = 32_768;
     private static final int MAX_REQUESTS_PER_SESSION = 16_384;
-    private static final long MAX_REQUEST_BYTES = 256 << 20;
 
     private final Loop loop;
     private final Courier courier;
@@ -59,6 +59,7 @@ public final class Lane {
             Authenticator authenticator,
             Hub hub,
             Reception reception,
+            MemoryBudget memory,
             AtomicLong sessionNumbers,
             AtomicInteger undecidedReferrals) {}
 
@@ -71,7 +72,7 @@ public final class Lane {
         this.courier = new Courier(shared.mesh, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, leaders, shared.hub);
         var counts = new Counts();
-        var turns = new Turns(routes, counts);
+        var turns = new Turns(routes, counts, shared.memory);
         this.services = new Services(
                 shared.settings,
                 shared.reception,
@@ -79,10 +80,10 @@ public final class Lane {
                 shared.authenticator,
                 routes,
                 new Pacer(loop, shared.settings.beatMicros()),
-                new Commits(shared.settings, routes, turns, counts),
+                new Commits(shared.settings, routes, turns, counts, shared.memory),
                 turns,
                 new Resolver(routes, shared.catalog),
-                new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, MAX_REQUEST_BYTES),
+                new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new Origins(loop),
                 new SpareWriters(SPARE_WRITERS),
                 counts);

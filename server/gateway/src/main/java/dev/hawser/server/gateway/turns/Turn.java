@@ -49,10 +49,18 @@ final class Turn {
     /**
      * What the gateway allows the turn.
      *
-     * @param bytes what it has taken of its session's budget
+     * @param bytes the size of its request
+     * @param heldBytes what it has taken of its session's budget
      * @param asReader whether it claims keys of a share that its identity may only read
      */
-    record Terms(long rank, long leaseMicros, long waitsUntilMicros, String label, int bytes, boolean asReader) {}
+    record Terms(
+            long rank,
+            long leaseMicros,
+            long waitsUntilMicros,
+            String label,
+            int bytes,
+            int heldBytes,
+            boolean asReader) {}
 
     Turn(
             Routes routes,
@@ -171,7 +179,7 @@ final class Turn {
     Runnable spend(List<Integer> validating) {
         frameWait.cancel();
         lease.cancel();
-        taker.account.giveBack(terms.bytes);
+        taker.account.giveBack(terms.heldBytes);
         if (terms.asReader) {
             long nowMicros = routes.loop().nowMicros();
             taker.readerTurnEnded(notReady.isEmpty() ? nowMicros - readyAtMicros : 0, nowMicros);

@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ToLane.TurnReady;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,7 +27,10 @@ import java.util.TreeMap;
 public final class Turns {
     private static final int MAX_TURNS = 16_384;
     private static final int MAX_TURNS_PER_SESSION = 4_096;
-    private static final long MAX_BYTES = 32 << 20;
+
+    /** A leader keeps each claim of a turn in up to three tables. */
+    private static final int HELD_BYTES_PER_CLAIM = 256;
+
     private static final int MAX_LABEL_CHARS = 200;
     private static final long MAX_LEASE_MICROS = Micros.ofSeconds(10);
     private static final long MAX_PATIENCE_MICROS = Micros.ofSeconds(365L * 24 * 3600);
@@ -34,10 +38,11 @@ public final class Turns {
 
     private final Routes routes;
     private final Counts counts;
-    private final Budget budget = new Budget(MAX_TURNS, MAX_TURNS_PER_SESSION, MAX_BYTES);
+    private final Budget budget;
     private final Map<TxId, Turn> turns = new LinkedHashMap<>();
 
-    public Turns(Routes routes, Counts counts) {
+    public Turns(Routes routes, Counts counts, MemoryBudget memory) {
+        this.budget = new Budget(MAX_TURNS, MAX_TURNS_PER_SESSION, memory);
         this.routes = routes;
         this.counts = counts;
     }
@@ -79,15 +84,16 @@ public final class Turns {
                     .computeIfAbsent(share.group(), unused -> new ArrayList<>())
                     .add(claim);
         }
+        int heldBytes = bytes + HELD_BYTES_PER_CLAIM * ask.claims().size();
         if (claimsByGroup.isEmpty()
                 || (asReader && !taker.mayTakeReaderTurn(routes.loop().nowMicros()))
-                || !taker.account.tryTake(bytes)) {
+                || !taker.account.tryTake(heldBytes)) {
             return false;
         }
         long leaseMicros = Math.min(ask.leaseMicros(), asReader ? MAX_READER_LEASE_MICROS : MAX_LEASE_MICROS);
         long untilMicros = routes.loop().nowMicros() + Math.min(ask.patienceMicros(), MAX_PATIENCE_MICROS);
         String label = ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS));
-        var terms = new Turn.Terms(rank, leaseMicros, untilMicros, label, bytes, asReader);
+        var terms = new Turn.Terms(rank, leaseMicros, untilMicros, label, bytes, heldBytes, asReader);
         var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> turns.remove(ended.id));
         turns.put(ask.id(), turn);
         turn.queue();

@@ -39,6 +39,7 @@ final class Admission {
     private final VoteExchange exchange;
     private final HotObjects hotObjects;
     private final Map<AttemptId, Request> unanswered = new HashMap<>();
+    private final Map<Check, Attempt> unchecked = new HashMap<>();
     private final Map<AttemptId, Request> votingLast = new LinkedHashMap<>();
     private List<Request> waiting = new ArrayList<>();
 
@@ -65,7 +66,7 @@ final class Admission {
         Request known = unanswered.get(AttemptId.of(message.attempt()));
         if (known != null) {
             known.lane = lane;
-        } else if (!batcher.isFull()) {
+        } else if (tryHold(message.attempt())) {
             var request = new Request(lane, message, context.nowMicros());
             unanswered.put(request.id, request);
             if (message.votesLast() && state.voteOn(request.id) == null) {
@@ -100,11 +101,15 @@ final class Admission {
     }
 
     void onCheck(Mailbox lane, Attempt attempt) {
-        if (batcher.isFull()) {
+        var check = new Check(lane, AttemptId.of(attempt));
+        if (unchecked.containsKey(check) || !tryHold(attempt)) {
             return;
         }
+        unchecked.put(check, attempt);
         long indexAtArrival = state.index();
         batcher.log(null, Haste.NEXT, unused -> {
+            unchecked.remove(check);
+            release(attempt);
             Vote vote = voter.onReadOnly(attempt, indexAtArrival);
             context.courier().send(lane, new ToLane.Voted(AttemptId.of(attempt), context.group(), vote));
             turns.leave(attempt.id(), Integer.MAX_VALUE);
@@ -142,6 +147,20 @@ final class Admission {
 
     boolean hasWaiting() {
         return !waiting.isEmpty() || !votingLast.isEmpty();
+    }
+
+    void stop() {
+        unanswered.values().forEach(request -> release(request.attempt));
+        unchecked.values().forEach(this::release);
+    }
+
+    /** Takes memory for the attempt, if there is any. One that finds none is dropped, and its lane repeats it. */
+    private boolean tryHold(Attempt attempt) {
+        return !batcher.isFull() && context.memory().tryTake(attempt.id().owner(), attempt.heldBytes());
+    }
+
+    private void release(Attempt attempt) {
+        context.memory().giveBack(attempt.id().owner(), attempt.heldBytes());
     }
 
     private void admit(Request request) {
@@ -211,6 +230,7 @@ final class Admission {
 
     private void answer(Request request, Vote vote) {
         unanswered.remove(request.id);
+        release(request.attempt);
         if (request.hasPartners()) {
             exchange.onOwnVote(request.id, request.groups, vote);
         }
@@ -219,6 +239,9 @@ final class Admission {
             hotObjects.lost(no.denial());
         }
     }
+
+    /** An attempt that writes nothing, as one lane has asked about it. */
+    private record Check(Mailbox lane, AttemptId id) {}
 
     private static final class Request {
         final AttemptId id;

@@ -100,6 +100,7 @@ public final class Leader {
     public void stop() {
         stopped = true;
         batcher.stop();
+        admission.stop();
         copies.stop();
         onStop.forEach(Runnable::run);
     }

@@ -16,6 +16,7 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +102,39 @@ class CostlyAttemptsTest {
                 .extracting(ready -> ((ToLane.TurnReady) ready).id().birth())
                 .contains(1_002L)
                 .doesNotContain(1_001L);
+    }
+
+    @Test
+    void largeAttemptsBeyondTheBudgetAreLeftForTheirLanesToRepeatWhileSmallOnesPass() {
+        Object[] reads = Collections.nCopies(240_000, Key.of("abc")).toArray();
+        List<Attempt> large =
+                Stream.generate(() -> group.attempt(reads)).limit(12).toList();
+        Attempt small = group.attempt(put(BIG.successor()));
+
+        large.subList(0, 2).forEach(this::check);
+        large.subList(0, 2).forEach(this::check);
+        large.subList(2, 12).forEach(this::submit);
+        submit(small);
+        replicate();
+
+        assertThat(heard)
+                .extracting(voted -> ((ToLane.Voted) voted).attempt().id().birth())
+                .containsExactly(2L, 3L, 4L, 5L, small.id().birth());
+
+        submit(large.get(11));
+        replicate();
+        assertThat(heard).hasSize(6);
+    }
+
+    @Test
+    void aLeaderThatStopsGivesItsMemoryBack() {
+        submit(group.attempt(put(BIG)));
+        check(group.attempt(BIG));
+
+        leader.stop();
+
+        assertThat(context.memory().tryTake("the next leader", MemoryBudget.DEFAULT_BYTES / 2))
+                .isTrue();
     }
 
     private void submit(Attempt attempt) {

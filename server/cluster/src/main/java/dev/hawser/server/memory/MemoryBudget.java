@@ -1,0 +1,54 @@
+package dev.hawser.server.memory;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits the memory that clients' work in progress holds in a gateway, or in a server's leaders. Any thread may use it.
+ *
+ * <p>A holder must leave as much free as it takes. So a lone one gets half, a second gets half of the rest, and however
+ * greedy some are there is room for a newcomer. Small work need leave only room for a thousand more of its size. So it
+ * goes on while large work of the same holder is turned away, which matters where many clients share an identity.
+ */
+public final class MemoryBudget {
+    /**
+     * The largest attempt takes 48 MB, and must fit into half. The limit does not grow with the heap, because it also
+     * bounds how much work a small attempt can find ahead of it.
+     */
+    public static final long DEFAULT_BYTES = 128 << 20;
+
+    private static final int ROOM_LEFT_IN_OWN_SIZES = 1_024;
+
+    private final long limitBytes;
+    private final Map<Object, Long> bytesByHolder = new HashMap<>();
+    private long takenBytes;
+
+    public MemoryBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** Takes room for a piece of work, if the holder may have it. Holders are told apart by {@code equals}. */
+    public synchronized boolean tryTake(Object holder, long bytes) {
+        long ownBytes = bytesByHolder.getOrDefault(holder, 0L) + bytes;
+        long mustLeaveBytes = Math.min(ownBytes, ROOM_LEFT_IN_OWN_SIZES * bytes);
+        if (takenBytes + bytes + mustLeaveBytes > limitBytes) {
+            return false;
+        }
+        bytesByHolder.put(holder, ownBytes);
+        takenBytes += bytes;
+        return true;
+    }
+
+    public synchronized void giveBack(Object holder, long bytes) {
+        long ownBytes = bytesByHolder.getOrDefault(holder, 0L);
+        invariant(bytes <= ownBytes, "%s bytes are given back, of %s that were taken", bytes, ownBytes);
+        if (ownBytes == bytes) {
+            bytesByHolder.remove(holder);
+        } else {
+            bytesByHolder.put(holder, ownBytes - bytes);
+        }
+        takenBytes -= bytes;
+    }
+}
