@@ -30,6 +30,7 @@
     <module>client/metrics</module>
     <module>verify/checker</module>
     <module>verify/simulation</module>
+    <module>verify/rig</module>
     <module>verify/torture</module>
     <module>verify/audit</module>
     <module>verify/bench</module>
@@ -108,6 +109,11 @@
       <dependency>
         <groupId>dev.hawser</groupId>
         <artifactId>hawser-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-rig</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-launch</artifactId>
+      <artifactId>hawser-rig</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
-      <artifactId>hawser-launch</artifactId>
+      <artifactId>hawser-rig</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>

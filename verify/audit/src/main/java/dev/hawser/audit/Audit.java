@@ -3,11 +3,9 @@ package dev.hawser.audit;
 import dev.hawser.audit.client.Endpoint;
 import dev.hawser.audit.client.HarbourMaster;
 import dev.hawser.audit.client.Probes;
-import dev.hawser.audit.client.Waits;
 import dev.hawser.audit.fault.Consoles;
-import dev.hawser.audit.fault.Diary;
+import dev.hawser.audit.fault.Evidence;
 import dev.hawser.audit.fault.Layout;
-import dev.hawser.audit.fault.Network;
 import dev.hawser.audit.fault.ServerFaults;
 import dev.hawser.audit.fault.Switchboard;
 import dev.hawser.audit.record.Event.Condition;
@@ -16,6 +14,11 @@ import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
 import dev.hawser.launch.TrialSecurity;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Fleet;
+import dev.hawser.rig.Network;
+import dev.hawser.rig.Network.Node;
+import dev.hawser.rig.Waits;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -49,7 +52,7 @@ final class Audit {
     private final Settings settings;
     private final Path folder;
     private final Recorder recorder;
-    private final Diary diary;
+    private final Evidence evidence;
     private final Random dice;
     private volatile boolean faultsAreOver;
 
@@ -57,7 +60,7 @@ final class Audit {
         this.settings = settings;
         this.folder = folder;
         this.recorder = recorder;
-        this.diary = new Diary(recorder, out);
+        this.evidence = new Evidence(recorder, new Diary(folder, out));
         this.dice = new Random(settings.seed);
     }
 
@@ -65,11 +68,11 @@ final class Audit {
     void runAgainst(Endpoint endpoint) throws IOException {
         HarbourMaster master = new HarbourMaster(endpoint, recorder, settings.patience);
         master.stock();
-        try (Consoles consoles = consoles(name -> endpoint)) {
+        try (Consoles consoles = consoles(client -> endpoint)) {
             work(
                     consoles,
                     List.of(consoles::killOne, consoles::freezeOne),
-                    () -> Waits.sleep(settings.duration.toMillis()));
+                    () -> Waits.sleepMillis(settings.duration.toMillis()));
         }
         settle(master);
     }
@@ -78,7 +81,7 @@ final class Audit {
         try (Network network = new Network();
                 LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), plan(layout, network))) {
             Switchboard switchboard = settings.rush ? new Switchboard(cluster, network, folder) : null;
-            cluster.startAll();
+            Fleet fleet = new Fleet(cluster, layout.servers());
             Optional<TrialSecurity> security = cluster.folder().security();
             Endpoint endpoint = new Endpoint(
                     cluster.addresses(),
@@ -92,39 +95,47 @@ final class Audit {
             security.ifPresent(keys -> probes.rights(keys, folder.resolve("forger")));
 
             List<ServerProcess> founders = cluster.servers();
-            Function<String, Endpoint> proxied = client -> switchboard != null
+            Function<Node, Endpoint> proxied = client -> switchboard != null
                     ? endpoint.resolvedBy(switchboard.connect(client))
                     : endpoint.only(founders.stream()
-                            .map(server -> network.route(client, Network.server(server.id()), server.address()))
+                            .map(server -> network.route(client, Node.server(server.id()), server.address()))
                             .collect(Collectors.joining(",")));
             ServerFaults faults = new ServerFaults(
-                    cluster, layout, network, endpoint, diary, new Random(dice.nextLong()), settings.patience);
+                    cluster,
+                    fleet,
+                    layout,
+                    network,
+                    endpoint,
+                    evidence,
+                    new Random(dice.nextLong()),
+                    settings.patience);
             try (Consoles consoles = consoles(proxied)) {
                 work(
                         consoles,
                         clientFaults(consoles, network, founders),
-                        () -> diary.during(Condition.FAULTS_KNOWN, "from now on", () -> inflictAll(faults)));
+                        () -> evidence.during(Condition.FAULTS_KNOWN, "from now on", () -> inflictAll(faults)));
             }
-            diary.say("shortcuts dialled: " + (layout.secured() ? "hidden by TLS" : network.shortcuts()));
+            if (switchboard != null) {
+                evidence.say("shortcuts dialled: " + (layout.secured() ? "hidden by TLS" : switchboard.shortcuts()));
+            }
             settle(master);
             faults.countSurvivors();
         }
     }
 
-    private Consoles consoles(Function<String, Endpoint> endpoints) {
-        return new Consoles(endpoints, folder, diary, new Random(dice.nextLong()), settings.rush);
+    private Consoles consoles(Function<Node, Endpoint> endpoints) {
+        return new Consoles(endpoints, folder, evidence, new Random(dice.nextLong()), settings.rush);
     }
 
     private List<Runnable> clientFaults(Consoles consoles, Network network, List<ServerProcess> servers) {
-        List<String> names =
-                servers.stream().map(server -> Network.server(server.id())).toList();
+        List<Node> nodes = Node.of(servers);
         List<Runnable> faults = new ArrayList<>(List.of(
-                () -> consoles.cutOne(network, names, true),
+                () -> consoles.cutOne(network, nodes, true),
                 consoles::killOne,
-                () -> consoles.cutOne(network, names, false),
+                () -> consoles.cutOne(network, nodes, false),
                 consoles::freezeOne));
         if (settings.rush) {
-            faults.add(() -> consoles.stutter(network, names));
+            faults.add(() -> consoles.stutter(network, nodes));
         }
         return faults;
     }
@@ -137,18 +148,18 @@ final class Audit {
                 .setting("threads.store", "2")
                 .setting("threads.gateway", "1")
                 .jvmOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
-                .router((from, to, address) -> network.route(Network.server(from), Network.server(to), address));
+                .router(network.router());
         return layout.secured() ? plan.secured() : plan;
     }
 
     private void work(Consoles consoles, List<Runnable> clientFaults, Runnable serverFaults) {
         consoles.start(settings.clients, settings.patience);
-        diary.say("the clients are at work");
+        evidence.say("the clients are at work");
         Thread tormentor = Waits.inBackground("client faults", () -> {
-            Waits.sleep(2000);
+            Waits.sleepMillis(2000);
             for (int n = 0; !faultsAreOver; n++) {
                 clientFaults.get(n % clientFaults.size()).run();
-                Waits.sleep(3000);
+                Waits.sleepMillis(3000);
             }
         });
         try {
@@ -157,7 +168,7 @@ final class Audit {
             faultsAreOver = true;
             Waits.join(List.of(tormentor));
         }
-        diary.say("no more faults");
+        evidence.say("no more faults");
         consoles.recoverAndStop(settings.patience);
     }
 
@@ -169,24 +180,24 @@ final class Audit {
                 left.addAll(settings.faults);
                 Collections.shuffle(left, dice);
             }
-            Waits.sleep(2000 + dice.nextInt(5000));
+            Waits.sleepMillis(2000 + dice.nextInt(5000));
             faults.countSurvivors();
             if (!faults.inflict(left.remove(0))) {
                 return;
             }
         }
         if (settings.replacesServer) {
-            Waits.sleep(5000);
+            Waits.sleepMillis(5000);
             faults.replaceServer();
         }
     }
 
     private void settle(HarbourMaster master) throws IOException {
         if (settings.stormWriters > 0) {
-            diary.say(settings.stormWriters + " connections write one object");
+            evidence.say(settings.stormWriters + " connections write one object");
             master.storm(settings.stormWriters);
         }
-        diary.say("resolving, and reading the final state");
+        evidence.say("resolving, and reading the final state");
         master.resolve(Recorder.readAll(folder));
         master.takeInventory();
     }

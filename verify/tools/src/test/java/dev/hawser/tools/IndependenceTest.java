@@ -24,6 +24,20 @@ class IndependenceTest {
     }
 
     @Test
+    void tortureAndAuditShareTheRigAndNothingElse() {
+        String[] product = {API, LAUNCH, "dev.hawser.kernel..", "dev.hawser.net..", "dev.hawser.server.."};
+        usesOnly("dev.hawser.rig..", product);
+        usesOnly(
+                "dev.hawser.audit..",
+                API,
+                LAUNCH,
+                "dev.hawser.rig..",
+                "dev.hawser.server.admin",
+                "dev.hawser.server.host");
+        usesOnly("dev.hawser.audit.judge..", API, "dev.hawser.audit..");
+    }
+
+    @Test
     void benchmarksAndTheDemoUseOnlyThePublicApi() {
         usesOnly("dev.hawser.bench..", API, LAUNCH);
         usesOnly("dev.hawser.demo..", API, LAUNCH, "dev.hawser.bench..");

@@ -4,7 +4,7 @@ import dev.hawser.checker.Checker;
 import dev.hawser.checker.Report;
 import dev.hawser.checker.history.Event;
 import dev.hawser.checker.history.HistoryFile;
-import dev.hawser.torture.referee.Diary;
+import dev.hawser.rig.Diary;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;

@@ -1,10 +1,10 @@
 package dev.hawser.torture;
 
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Waits;
 import dev.hawser.torture.referee.Clients;
-import dev.hawser.torture.referee.Diary;
 import dev.hawser.torture.referee.Load;
 import dev.hawser.torture.referee.Referee;
-import dev.hawser.torture.referee.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

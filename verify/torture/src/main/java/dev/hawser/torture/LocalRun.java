@@ -2,16 +2,17 @@ package dev.hawser.torture;
 
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Fleet;
+import dev.hawser.rig.Network;
+import dev.hawser.rig.Network.Node;
+import dev.hawser.rig.Waits;
+import dev.hawser.rig.Zones;
 import dev.hawser.torture.changes.Changes;
-import dev.hawser.torture.faults.Fleet;
 import dev.hawser.torture.faults.Nemesis;
-import dev.hawser.torture.faults.Network;
-import dev.hawser.torture.faults.Network.Node;
 import dev.hawser.torture.referee.Clients;
-import dev.hawser.torture.referee.Diary;
 import dev.hawser.torture.referee.Load;
 import dev.hawser.torture.referee.Referee;
-import dev.hawser.torture.referee.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,15 +43,15 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
             var fleet = new Fleet(cluster, shape.servers);
             try (var referee = new Referee(fleet::addresses, load, diary)) {
                 referee.clients().start(seat -> addressesFor(seat, cluster, network));
-                playRounds(fleet, network, referee);
+                playRounds(fleet, new Zones(cluster, Math.min(shape.zones, shape.replicas)), network, referee);
             }
         }
     }
 
-    private void playRounds(Fleet fleet, Network network, Referee referee) {
+    private void playRounds(Fleet fleet, Zones zones, Network network, Referee referee) {
         Clients clients = referee.clients();
         var nemesis = new Nemesis(fleet, shape.replicas, network, clients, load.seed(), diary);
-        var changes = new Changes(fleet, nemesis, referee.hawser(), load, diary);
+        var changes = new Changes(fleet, zones, nemesis, referee.hawser(), load, diary);
         referee.demandRecovery();
         clients.demandCommits();
         long startNanos = System.nanoTime();
@@ -82,7 +83,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
                 .setting("threads.gateway", "2")
                 // Servers live for seconds here, and would spend most of them in the optimising compiler.
                 .jvmOptions("-Xmx1g", "-XX:TieredStopAtLevel=1")
-                .router((from, to, address) -> network.route(Node.server(from), Node.server(to), address));
+                .router(network.router());
     }
 
     private static String addressesFor(int seat, LocalCluster cluster, Network network) {

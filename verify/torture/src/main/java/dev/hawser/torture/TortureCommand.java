@@ -1,7 +1,7 @@
 package dev.hawser.torture;
 
 import dev.hawser.launch.Folders;
-import dev.hawser.torture.referee.Diary;
+import dev.hawser.rig.Diary;
 import dev.hawser.torture.referee.Load;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -11,6 +11,8 @@ import dev.hawser.audit.record.Event.Result;
 import dev.hawser.audit.record.Recorder;
 import dev.hawser.audit.record.Step;
 import dev.hawser.launch.ChildJvm;
+import dev.hawser.rig.ClientProcess;
+import dev.hawser.rig.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,13 +59,13 @@ public final class Console {
     }
 
     /** Starts a console. It prints a line once it is at work. */
-    public static Process start(String name, Endpoint endpoint, Path folder, long seed, boolean rush) {
-        return ChildJvm.of(Console.class, name, folder.toString(), String.valueOf(seed), String.valueOf(rush))
-                .arguments(endpoint.toArguments())
-                .jvmOptions("-Xmx192m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
-                .jvmOptions(endpoint.toJvmOptions())
-                .errorsTo(folder.resolve(name + ".log"))
-                .start();
+    public static ClientProcess start(String name, Endpoint endpoint, Path folder, long seed, boolean rush) {
+        return new ClientProcess(
+                ChildJvm.of(Console.class, name, folder.toString(), String.valueOf(seed), String.valueOf(rush))
+                        .arguments(endpoint.toArguments())
+                        .jvmOptions("-Xmx192m")
+                        .jvmOptions(endpoint.toJvmOptions())
+                        .errorsTo(folder.resolve(name + ".log")));
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -103,7 +105,7 @@ public final class Console {
         System.in.readAllBytes();
         long stopNanos = System.nanoTime();
         while (lastCommitBeganNanos.get() < stopNanos) {
-            Waits.sleep(100);
+            Waits.sleepMillis(100);
         }
         working = false;
         Waits.join(threads);
@@ -146,7 +148,7 @@ public final class Console {
     /** A refusal can come at once, and would otherwise flood the record. */
     private static void rush(Clerk clerk, Job job, Random dice) {
         if (clerk.run(job, dice.nextLong()) != Result.COMMITTED) {
-            Waits.sleep(20);
+            Waits.sleepMillis(20);
         }
     }
 
@@ -175,13 +177,13 @@ public final class Console {
         if (result == Result.UNKNOWN && dice.nextBoolean()) {
             hawser.resolveAsync(id).thenAccept(resolution -> Clerk.record(recorder, id, resolution));
         }
-        Waits.sleep(dice.nextInt(40));
+        Waits.sleepMillis(dice.nextInt(40));
     }
 
     private void look(Onlooker onlooker, List<Block> blocks, Random dice) {
         Snapshot held = onlooker.lookAtLatest(blocks);
         for (int n = dice.nextInt(100); n > 0 && working; n--) {
-            Waits.sleep(dice.nextInt(200));
+            Waits.sleepMillis(dice.nextInt(200));
             onlooker.lookAtLatest(blocks);
         }
         onlooker.lookAgain(held, blocks);
@@ -196,7 +198,7 @@ public final class Console {
                 // The library would only log it.
                 Thread.getDefaultUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
             }
-            Waits.sleep(dice.nextInt(300) == 0 ? dice.nextInt(15_000) : dice.nextInt(100));
+            Waits.sleepMillis(dice.nextInt(300) == 0 ? dice.nextInt(15_000) : dice.nextInt(100));
         });
     }
 
@@ -210,18 +212,18 @@ public final class Console {
                 open.addAll(onlooker.open(endpoint, List.of(number), Occasion.OPENED));
                 // An open ends a shortcut, and a new one needs time to form.
                 for (int looks = rush ? 1 + dice.nextInt(12) : 1; looks > 0; looks--) {
-                    Waits.sleep(dice.nextInt(200));
+                    Waits.sleepMillis(dice.nextInt(200));
                     onlooker.lookAtLatest(open);
                 }
             }
         } catch (UnavailableException e) {
-            Waits.sleep(100);
+            Waits.sleepMillis(100);
         }
         open.subList(kept.size(), open.size()).forEach(block -> block.share().close());
     }
 
     private void meddle(Hawser hawser, Random dice) {
-        Waits.sleep(dice.nextInt(400));
+        Waits.sleepMillis(dice.nextInt(400));
         TransactionId id = inFlight;
         if (id != null) {
             Clerk.record(recorder, id, hawser.resolve(id));
@@ -231,7 +233,7 @@ public final class Console {
     private void notePauses() {
         long lastNanos = System.nanoTime();
         while (true) {
-            Waits.sleep(20);
+            Waits.sleepMillis(20);
             long nowNanos = System.nanoTime();
             if (nowNanos - lastNanos > PAUSE_NANOS) {
                 recorder.add(new Event.Paused(name, lastNanos, nowNanos));

@@ -11,6 +11,7 @@ import dev.hawser.audit.record.Event.Occasion;
 import dev.hawser.audit.record.Event.Result;
 import dev.hawser.audit.record.Recorder;
 import dev.hawser.audit.record.Step;
+import dev.hawser.rig.Waits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

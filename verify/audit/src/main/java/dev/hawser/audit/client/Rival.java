@@ -2,6 +2,7 @@ package dev.hawser.audit.client;
 
 import dev.hawser.Hawser;
 import dev.hawser.TransactionId;
+import dev.hawser.rig.Waits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -37,7 +38,7 @@ final class Rival {
         TransactionId id = agreeOn(round, minted);
         // The minter need not ask for the id's sole use, and would win every race that it started level.
         int lagMillis = dice.nextInt(id.equals(minted) ? 30 : 10);
-        Waits.sleep(Math.max(0, round * ROUND_MILLIS + lagMillis - nowMillis()));
+        Waits.sleepMillis(Math.max(0, round * ROUND_MILLIS + lagMillis - nowMillis()));
         Duration deadline = dice.nextInt(4) == 0 ? Duration.ofMillis(1 + dice.nextInt(40)) : Clerk.USUAL_DEADLINE;
         clerk.runAsRival(dice.nextLong(), id, deadline);
     }

@@ -11,6 +11,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Topic;
 import dev.hawser.audit.record.Recorder;
+import dev.hawser.rig.Waits;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -44,7 +45,7 @@ final class Warehouse {
             long seed = dice.nextLong();
             // The checksum must hold whatever the outcome is.
             hawser.tryTransact(TransactionOptions.DEFAULT, tx -> restock(tx, new Random(seed)));
-            Waits.sleep(dice.nextInt(200));
+            Waits.sleepMillis(dice.nextInt(200));
         }
         Snapshot latest = hawser.snapshot();
         count(latest, dice);

@@ -2,40 +2,39 @@ package dev.hawser.audit.fault;
 
 import dev.hawser.audit.client.Console;
 import dev.hawser.audit.client.Endpoint;
-import dev.hawser.audit.client.Waits;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Condition;
 import dev.hawser.audit.record.Event.Topic;
-import dev.hawser.launch.Signals;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.hawser.rig.ClientProcess;
+import dev.hawser.rig.Network;
+import dev.hawser.rig.Network.Node;
+import dev.hawser.rig.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The client processes, and their faults. */
 public final class Consoles implements AutoCloseable {
-    private record Running(String name, Process process) {}
+    private record Running(String name, Node node, ClientProcess process) {}
 
-    private final Function<String, Endpoint> endpoints;
+    private final Function<Node, Endpoint> endpoints;
     private final Path folder;
-    private final Diary diary;
+    private final Evidence evidence;
     private final Random dice;
     private final boolean rush;
     private final List<Running> running = new CopyOnWriteArrayList<>();
     private int started;
 
-    /** {@code endpoints} gives each process, by name, its way to the cluster. */
-    public Consoles(Function<String, Endpoint> endpoints, Path folder, Diary diary, Random dice, boolean rush) {
+    /** {@code endpoints} gives each process its way to the cluster. */
+    public Consoles(Function<Node, Endpoint> endpoints, Path folder, Evidence evidence, Random dice, boolean rush) {
         this.endpoints = endpoints;
         this.folder = folder;
-        this.diary = diary;
+        this.evidence = evidence;
         this.dice = dice;
         this.rush = rush;
     }
@@ -44,58 +43,56 @@ public final class Consoles implements AutoCloseable {
     public void start(int count, Duration patience) {
         IntStream.range(0, count).forEach(n -> running.add(startOne()));
         long startNanos = System.nanoTime();
-        while (!running.stream().allMatch(Consoles::isAtWork)) {
+        while (!running.stream().allMatch(console -> console.process.hasPrinted())) {
             if (System.nanoTime() - startNanos > patience.toNanos()) {
                 throw new IllegalStateException("The clients did not get to work. Their logs are in " + folder + ".");
             }
-            Waits.sleep(100);
+            Waits.sleepMillis(100);
         }
     }
 
     public void killOne() {
         int index = dice.nextInt(running.size());
         Running victim = running.get(index);
-        diary.say("killing " + victim.name);
+        evidence.say("killing " + victim.name);
         noteSurvival(victim, victim.process.isAlive());
-        victim.process.destroyForcibly().onExit().join();
+        victim.process.kill();
         running.set(index, startOne());
     }
 
     /** Some freezes outlast the session of a silent client. */
     public void freezeOne() {
         Running victim = pick();
-        diary.say("freezing " + victim.name);
-        Signals.freeze(victim.process.pid());
-        Waits.sleep(1000 + dice.nextInt(13_000));
-        Signals.thaw(victim.process.pid());
+        evidence.say("freezing " + victim.name);
+        victim.process.freeze();
+        Waits.sleepMillis(1000 + dice.nextInt(13_000));
+        victim.process.thaw();
     }
 
-    public void cutOne(Network network, List<String> servers, boolean bothWays) {
-        String victim = pick().name;
-        network.cutOneWay(servers, List.of(victim));
-        if (bothWays) {
-            network.cutOneWay(List.of(victim), servers);
-        }
-        diary.during(
+    public void cutOne(Network network, List<Node> servers, boolean bothWays) {
+        Running victim = pick();
+        List<Node> client = List.of(victim.node);
+        Runnable heal = bothWays ? network.cut(servers, client) : network.cutOneWay(servers, client);
+        evidence.during(
                 bothWays ? Condition.CLIENT_CUT_OFF : Condition.CLIENT_DEAF,
-                victim,
-                () -> Waits.sleep(5000 + dice.nextInt(8000)));
-        network.heal(servers, List.of(victim));
+                victim.name,
+                () -> Waits.sleepMillis(5000 + dice.nextInt(8000)));
+        heal.run();
     }
 
     /**
      * Holds up one link after another of all the processes, mostly for less than it takes them to give a link up. Frames
      * from two gateways then overtake each other. This excuses no failure.
      */
-    public void stutter(Network network, List<String> servers) {
-        diary.say("links stutter");
-        List<String> clients = running.stream().map(Running::name).toList();
+    public void stutter(Network network, List<Node> servers) {
+        evidence.say("links stutter");
+        List<Node> clients = running.stream().map(Running::node).toList();
         for (int n = 0; n < 25; n++) {
-            List<String> server = List.of(servers.get(dice.nextInt(servers.size())));
-            network.cutOneWay(server, clients);
-            Waits.sleep(dice.nextInt(10) == 0 ? 400 + dice.nextInt(800) : 20 + dice.nextInt(200));
-            network.heal(server, clients);
-            Waits.sleep(dice.nextInt(300));
+            List<Node> server = List.of(servers.get(dice.nextInt(servers.size())));
+            Runnable heal = network.cutOneWay(server, clients);
+            Waits.sleepMillis(dice.nextInt(10) == 0 ? 400 + dice.nextInt(800) : 20 + dice.nextInt(200));
+            heal.run();
+            Waits.sleepMillis(dice.nextInt(300));
         }
     }
 
@@ -106,16 +103,9 @@ public final class Consoles implements AutoCloseable {
         for (Running console : running) {
             stopping.add(Waits.inBackground("stop", () -> {
                 noteSurvival(console, console.process.isAlive());
-                try {
-                    console.process.getOutputStream().close();
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-                console.process
-                        .onExit()
-                        .completeOnTimeout(console.process, patience.toMillis(), TimeUnit.MILLISECONDS)
-                        .join();
-                diary.add(new Event.Span(Condition.RECOVERY, console.name, fromNanos, System.nanoTime()));
+                console.process.endInput();
+                console.process.awaitExit(patience);
+                evidence.add(new Event.Span(Condition.RECOVERY, console.name, fromNanos, System.nanoTime()));
             }));
         }
         Waits.join(stopping);
@@ -123,7 +113,7 @@ public final class Consoles implements AutoCloseable {
     }
 
     private void noteSurvival(Running console, boolean alive) {
-        diary.add(new Event.Probed(Topic.SURVIVAL, console.name, "alive", alive ? "alive" : "ended: see its log"));
+        evidence.add(new Event.Probed(Topic.SURVIVAL, console.name, "alive", alive ? "alive" : "ended: see its log"));
     }
 
     private Running pick() {
@@ -131,20 +121,13 @@ public final class Consoles implements AutoCloseable {
     }
 
     private Running startOne() {
-        String name = "c" + started++;
-        return new Running(name, Console.start(name, endpoints.apply(name), folder, dice.nextLong(), rush));
-    }
-
-    private static boolean isAtWork(Running console) {
-        try {
-            return console.process.getInputStream().available() > 0;
-        } catch (IOException e) {
-            return false;
-        }
+        Node node = Node.client(started++);
+        String name = "c" + node.number();
+        return new Running(name, node, Console.start(name, endpoints.apply(node), folder, dice.nextLong(), rush));
     }
 
     @Override
     public void close() {
-        running.forEach(console -> console.process.destroyForcibly().onExit().join());
+        running.forEach(console -> console.process.kill());
     }
 }

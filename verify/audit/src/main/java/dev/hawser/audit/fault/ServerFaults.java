@@ -1,13 +1,16 @@
 package dev.hawser.audit.fault;
 
 import dev.hawser.audit.client.Endpoint;
-import dev.hawser.audit.client.Waits;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Condition;
 import dev.hawser.audit.record.Event.Topic;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
-import java.nio.file.Path;
+import dev.hawser.rig.Fleet;
+import dev.hawser.rig.Network;
+import dev.hawser.rig.Network.Node;
+import dev.hawser.rig.Waits;
+import dev.hawser.rig.Zones;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,27 +44,32 @@ public final class ServerFaults {
     private static final Duration LONGEST_STOP = Duration.ofSeconds(18);
 
     private final LocalCluster cluster;
+    private final Fleet fleet;
     private final Network network;
-    private final Operator operator;
-    private final Diary diary;
+    private final Desk desk;
+    private final Evidence evidence;
     private final Random dice;
     private final List<ServerProcess> servers;
+    private final List<Runnable> heals = new ArrayList<>();
     private final int minority;
     private final boolean zoned;
     private int groups;
 
     public ServerFaults(
             LocalCluster cluster,
+            Fleet fleet,
             Layout layout,
             Network network,
             Endpoint endpoint,
-            Diary diary,
+            Evidence evidence,
             Random dice,
             Duration patience) {
         this.cluster = cluster;
+        this.fleet = fleet;
         this.network = network;
-        this.operator = new Operator(endpoint, new Zones(cluster, layout, diary), diary, patience);
-        this.diary = diary;
+        this.desk =
+                new Desk(endpoint, new Zones(cluster, Math.min(layout.zones(), layout.replicas())), evidence, patience);
+        this.evidence = evidence;
         this.dice = dice;
         this.servers = new ArrayList<>(cluster.servers());
         this.minority = layout.replicas() / 2;
@@ -85,17 +93,17 @@ public final class ServerFaults {
             case LOSE_MAJORITY -> fault(name, () -> loseMajority(name));
             case STRAND -> fault(name, this::strand);
             case EMPTY_DISK -> fault(name, () -> forget(name, ServerProcess::wipe));
-            case OLD_DISK -> fault(name, () -> forget(name, copyDisk(rest().get(0))));
-            case POWER_CUT -> fault(name, this::cutPower);
+            case OLD_DISK -> fault(name, () -> forgetSinceNow(name));
+            case POWER_CUT -> fault(name, () -> Fleet.killAtOnce(servers));
             case POWER_CUT_AND_OLD_DISK -> fault(name, () -> cutPowerAndRollBack(name));
             case TWIN ->
-                fault(name, () -> Twin.startBeside(servers.get(0), cluster.folder(), diary, operator.patience()));
-            case DRAIN -> diary.during(Condition.PLANNED_CHANGE, name, this::drain);
-            case GROW -> diary.during(Condition.PLANNED_CHANGE, name, this::grow);
-            case ROLLING_RESTART -> diary.during(Condition.PLANNED_CHANGE, name, this::restartEach);
+                fault(name, () -> Twin.startBeside(servers.get(0), cluster.folder(), evidence, desk.patience()));
+            case DRAIN -> evidence.during(Condition.PLANNED_CHANGE, name, this::drain);
+            case GROW -> evidence.during(Condition.PLANNED_CHANGE, name, this::grow);
+            case ROLLING_RESTART -> evidence.during(Condition.PLANNED_CHANGE, name, this::restartEach);
         }
         boolean whole = mend(name);
-        operator.inspect();
+        desk.inspect();
         return whole;
     }
 
@@ -104,49 +112,43 @@ public final class ServerFaults {
         // The zones are of one size, so the next server is dealt to the first one's.
         ServerProcess dead = zoned ? cluster.server(1) : servers.get(dice.nextInt(servers.size()));
         servers.remove(dead);
-        String name = "replacing " + Network.server(dead.id());
-        diary.during(Condition.ONE_SERVER_LOST, name, () -> {
-            dead.kill();
-            ServerProcess fresh = cluster.addServer();
-            servers.add(fresh);
-            fresh.awaitReady();
-            operator.order("remove", "{\"server\": " + dead.id() + "}");
+        String name = "replacing " + nameOf(dead);
+        evidence.during(Condition.ONE_SERVER_LOST, name, () -> {
+            servers.add(fleet.replace(dead));
+            desk.order("remove", "{\"server\": " + dead.id() + "}");
         });
         // Only if the newcomer really took the dead one's place does the cluster survive another loss.
-        diary.during(loss(), "KILL after " + name, () -> {
+        evidence.during(loss(), "KILL after " + name, () -> {
             dispensable().forEach(ServerProcess::kill);
-            Waits.sleep(12_000);
+            Waits.sleepMillis(12_000);
         });
         mend(name);
     }
 
     private void cutOneWay() {
         boolean mute = dice.nextBoolean();
-        network.cutOneWay(names(mute ? few() : rest()), names(mute ? rest() : few()));
+        heals.add(network.cutOneWay(Node.of(mute ? few() : rest()), Node.of(mute ? rest() : few())));
         hold();
     }
 
     /** Some server still reaches both sides. The span outlasts the cut, as the bytes that it held back then arrive late. */
     private void breakPaths(String name, List<ServerProcess> side, List<ServerProcess> otherSide, boolean bothWays) {
-        diary.during(Condition.PATH_BROKEN, name + (bothWays ? "" : ", one way"), () -> {
-            network.cutOneWay(names(side), names(otherSide));
-            if (bothWays) {
-                network.cutOneWay(names(otherSide), names(side));
-            }
+        evidence.during(Condition.PATH_BROKEN, name + (bothWays ? "" : ", one way"), () -> {
+            Runnable heal = bothWays ? cut(side, otherSide) : network.cutOneWay(Node.of(side), Node.of(otherSide));
             hold();
-            network.heal(names(side), names(otherSide));
-            Waits.sleep(1000);
+            heal.run();
+            Waits.sleepMillis(1000);
         });
     }
 
     private void shatter(String name) {
-        network.cut(names(servers), names(servers));
-        diary.during(Condition.NO_MAJORITY, name, this::hold);
+        cut(servers, servers);
+        evidence.during(Condition.NO_MAJORITY, name, this::hold);
     }
 
     private void loseMajority(String name) {
         freezeOrKill(rest());
-        diary.during(Condition.NO_MAJORITY, name, this::hold);
+        evidence.during(Condition.NO_MAJORITY, name, this::hold);
     }
 
     private void strand() {
@@ -162,37 +164,37 @@ public final class ServerFaults {
     /** The first majority to come back has a member whose disk is older than the power cut. */
     private void cutPowerAndRollBack(String name) {
         ServerProcess forgetful = rest().get(0);
-        Consumer<ServerProcess> putBack = copyDisk(forgetful);
-        Waits.sleep(1500);
-        cutPower();
-        putBack.accept(forgetful);
+        fleet.keepOldDisk(forgetful);
+        Waits.sleepMillis(1500);
+        Fleet.killAtOnce(servers);
+        fleet.rollBack(forgetful);
         rest().subList(0, minority + 1).forEach(ServerProcess::start);
-        diary.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleep(7000));
+        evidence.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleepMillis(7000));
     }
 
     private void drain() {
         String server = "{\"server\": " + servers.get(0).id() + "}";
-        operator.order("drain", server);
-        operator.order("undrain", server);
+        desk.order("drain", server);
+        desk.order("undrain", server);
     }
 
     private void grow() {
-        operator.order("grow", "{\"groups\": " + ++groups + "}");
+        desk.order("grow", "{\"groups\": " + ++groups + "}");
     }
 
     private void restartEach() {
-        for (ServerProcess server : servers) {
-            long askedNanos = System.nanoTime();
-            server.stop();
-            Duration took = Duration.ofNanos(System.nanoTime() - askedNanos);
-            diary.add(new Event.Probed(
-                    Topic.STOPS,
-                    server.toString(),
-                    "in time",
-                    took.compareTo(LONGEST_STOP) <= 0 ? "in time" : took.toString()));
-            server.start();
-            server.awaitReady();
-        }
+        Fleet.restartEach(
+                servers,
+                (server, took) -> evidence.add(new Event.Probed(
+                        Topic.STOPS,
+                        server.toString(),
+                        "in time",
+                        took.compareTo(LONGEST_STOP) <= 0 ? "in time" : took.toString())));
+    }
+
+    private void forgetSinceNow(String name) {
+        fleet.keepOldDisk(servers.get(minority));
+        forget(name, fleet::rollBack);
     }
 
     /**
@@ -200,32 +202,19 @@ public final class ServerFaults {
      * votes, it makes a majority with the laggards, and confirmed commits are lost.
      */
     private void forget(String name, Consumer<ServerProcess> damage) {
-        List<String> laggards = names(few());
         ServerProcess forgetful = servers.get(minority);
-        List<String> holders = names(servers.subList(minority + 1, servers.size()));
-        network.cut(laggards, names(servers));
-        Waits.sleep(3000);
+        List<ServerProcess> holders = servers.subList(minority + 1, servers.size());
+        Runnable bringLaggardsBack = cut(few(), servers);
+        Waits.sleepMillis(3000);
         damage.accept(forgetful);
-        network.cut(holders, names(servers));
-        network.heal(laggards, names(servers.subList(0, minority + 1)));
+        cut(holders, servers);
+        bringLaggardsBack.run();
         forgetful.start();
-        diary.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleep(8000));
-    }
-
-    private Consumer<ServerProcess> copyDisk(ServerProcess server) {
-        Path copy = cluster.folder().path().resolve("old-disk");
-        server.copyDataTo(copy);
-        return same -> same.restoreDataFrom(copy);
-    }
-
-    private void cutPower() {
-        Waits.join(servers.stream()
-                .map(server -> Waits.inBackground("kill", server::kill))
-                .toList());
+        evidence.during(Condition.FORGETFUL_MAJORITY, name, () -> Waits.sleepMillis(8000));
     }
 
     private void loseMinority(String name, Consumer<List<ServerProcess>> lose) {
-        diary.during(loss(), name, () -> {
+        evidence.during(loss(), name, () -> {
             lose.accept(dispensable());
             hold();
         });
@@ -244,39 +233,39 @@ public final class ServerFaults {
     }
 
     private void cutOff(List<ServerProcess> lost) {
-        network.cut(
-                names(lost),
-                names(servers.stream().filter(server -> !lost.contains(server)).toList()));
+        cut(lost, servers.stream().filter(server -> !lost.contains(server)).toList());
+    }
+
+    /** Cuts both ways, until the result is run or else until the fault is mended. */
+    private Runnable cut(List<ServerProcess> side, List<ServerProcess> otherSide) {
+        Runnable heal = network.cut(Node.of(side), Node.of(otherSide));
+        heals.add(heal);
+        return heal;
     }
 
     /** The span takes in the mending, as nothing is promised about service until that is done. */
     private void fault(String name, Runnable action) {
-        diary.during(Condition.FAULT, name, () -> {
+        evidence.during(Condition.FAULT, name, () -> {
             action.run();
             mend(name);
         });
     }
 
     private void hold() {
-        Waits.sleep(3000 + dice.nextInt(5000));
+        Waits.sleepMillis(3000 + dice.nextInt(5000));
     }
 
     private boolean mend(String after) {
-        network.heal(names(servers), names(servers));
-        for (ServerProcess server : servers) {
-            if (server.isFrozen()) {
-                server.thaw();
-            }
-            server.start();
-        }
-        return operator.expect(
-                "all ready after " + after, () -> servers.stream().allMatch(ServerProcess::isReady));
+        heals.forEach(Runnable::run);
+        heals.clear();
+        fleet.revive();
+        return desk.expect("all ready after " + after, () -> servers.stream().allMatch(ServerProcess::isReady));
     }
 
     /** Records whether any server ended by itself. Call it when all should be running. */
     public void countSurvivors() {
         for (ServerProcess server : servers) {
-            diary.add(new Event.Probed(
+            evidence.add(new Event.Probed(
                     Topic.SURVIVAL, server.toString(), "alive", server.isAlive() ? "alive" : server.logTail()));
         }
     }
@@ -291,6 +280,10 @@ public final class ServerFaults {
     }
 
     private static List<String> names(List<ServerProcess> some) {
-        return some.stream().map(server -> Network.server(server.id())).toList();
+        return some.stream().map(ServerFaults::nameOf).toList();
+    }
+
+    private static String nameOf(ServerProcess server) {
+        return "server" + server.id();
     }
 }

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 final class Twin {
     private Twin() {}
 
-    static void startBeside(ServerProcess original, ClusterFolder cluster, Diary diary, Duration patience) {
+    static void startBeside(ServerProcess original, ClusterFolder cluster, Evidence evidence, Duration patience) {
         Path home = cluster.serverFolder(original.id());
         original.copyDataTo(home.resolve("twin-data"));
         Path config = home.resolve("twin.toml");
@@ -41,7 +41,8 @@ final class Twin {
                 .join();
         String got = twin.isAlive() ? "runs on" : "exit " + twin.exitValue();
         twin.destroyForcibly().onExit().join();
-        diary.add(new Event.Probed(Topic.TWINS, "the twin of " + original, "exit 78", got));
-        diary.add(new Event.Probed(Topic.TWINS, original.toString(), "alive", original.isAlive() ? "alive" : "ended"));
+        evidence.add(new Event.Probed(Topic.TWINS, "the twin of " + original, "exit 78", got));
+        evidence.add(
+                new Event.Probed(Topic.TWINS, original.toString(), "alive", original.isAlive() ? "alive" : "ended"));
     }
 }

@@ -1,4 +1,4 @@
-/** What is done to the servers, the clients and the network between them. */
+/** Which faults strike the servers, the clients and the network, and when. {@link dev.hawser.rig} has the means. */
 @NullMarked
 package dev.hawser.audit.fault;
 

@@ -2,12 +2,13 @@ package dev.hawser.torture.changes;
 
 import dev.hawser.Hawser;
 import dev.hawser.launch.ServerProcess;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Fleet;
+import dev.hawser.rig.Zones;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
 import dev.hawser.server.admin.Order;
-import dev.hawser.torture.faults.Fleet;
 import dev.hawser.torture.faults.Nemesis;
-import dev.hawser.torture.referee.Diary;
 import dev.hawser.torture.referee.Load;
 import java.io.IOException;
 import java.util.List;
@@ -34,10 +35,10 @@ public final class Changes {
     private int made;
     private boolean withFaults;
 
-    public Changes(Fleet fleet, Nemesis nemesis, Hawser hawser, Load load, Diary diary) {
+    public Changes(Fleet fleet, Zones zones, Nemesis nemesis, Hawser hawser, Load load, Diary diary) {
         this.fleet = fleet;
         this.nemesis = nemesis;
-        this.desk = new Desk(hawser, load.patience(), diary);
+        this.desk = new Desk(hawser, zones, load.patience(), diary);
         this.diary = diary;
         this.random = new SplittableRandom(load.seed()).split();
         withFaults = random.nextBoolean();
@@ -102,8 +103,7 @@ public final class Changes {
         Optional<ServerProcess> victim = spare == null ? Optional.empty() : dispensable(fleet.zoneOf(spare));
         victim.ifPresent(dead -> {
             announce("kill and replace", dead);
-            fleet.retire(dead);
-            fleet.startSpare().awaitReady();
+            fleet.replace(dead);
             desk.order("remove", Order.forServer(dead.id()));
             // With one server gone for good, a group would wait for ever if another restarted: see docs/replication.md.
             disturb(nemesis::roundWithoutRestarts);
@@ -129,11 +129,7 @@ public final class Changes {
 
     private void restartEach() {
         diary.note("change: restart each server");
-        for (ServerProcess server : fleet.servers()) {
-            server.stop();
-            server.start();
-            server.awaitReady();
-        }
+        Fleet.restartEach(fleet.servers(), (server, stoppedIn) -> {});
         disturb(nemesis::round);
         desk.demandSettled("the leads are back", status -> true);
     }

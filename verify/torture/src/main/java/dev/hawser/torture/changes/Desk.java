@@ -4,12 +4,13 @@ import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.Outcome;
 import dev.hawser.Share;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Operator;
+import dev.hawser.rig.Waits;
+import dev.hawser.rig.Zones;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
-import dev.hawser.torture.referee.Diary;
-import dev.hawser.torture.referee.Health;
-import dev.hawser.torture.referee.Waits;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,14 +18,16 @@ import java.util.function.Predicate;
 /** The operator's commands, and the waiting for their effects. What does not come about in time is a violation. */
 final class Desk {
     private final Hawser hawser;
-    private final Health health;
+    private final Operator operator;
+    private final Zones zones;
     private final Duration patience;
     private final Diary diary;
     private boolean watchesZones;
 
-    Desk(Hawser hawser, Duration patience, Diary diary) {
+    Desk(Hawser hawser, Zones zones, Duration patience, Diary diary) {
         this.hawser = hawser;
-        this.health = new Health(hawser);
+        this.operator = new Operator(hawser);
+        this.zones = zones;
         this.patience = patience;
         this.diary = diary;
     }
@@ -35,7 +38,9 @@ final class Desk {
     }
 
     void order(String command, Order order) {
-        keepTrying(command + " " + order, () -> hawser.admin(command, Json.write(order)));
+        if (!operator.order(patience, command, Json.write(order))) {
+            diary.violation(command + " " + order + " kept failing: " + operator.lastAnswer());
+        }
     }
 
     /** Creates shares, and commits to all of them at once. */
@@ -57,26 +62,28 @@ final class Desk {
         demand(
                 what,
                 status -> status.settled()
-                        && Health.isWhole(status)
-                        && Zones.breach(status).isEmpty()
+                        && Operator.isWhole(status)
+                        && zones.breaches(status).isEmpty()
                         && condition.test(status));
     }
 
     void demand(String what, Predicate<ClusterStatus> condition) {
         Predicate<ClusterStatus> checked = status -> {
             if (watchesZones) {
-                Zones.breach(status).ifPresent(breach -> diary.violation("no server has failed, but " + breach));
+                zones.breaches(status)
+                        .forEach(breach -> diary.violation(
+                                "no server has failed, but %s, in %d zones".formatted(breach.claim(), breach.zones())));
             }
             return diary.hasViolation() || condition.test(status);
         };
-        if (health.await(patience, checked).isEmpty()) {
+        if (operator.await(patience, checked).isEmpty()) {
             diary.violation("waited %s in vain until %s. Status: %s"
-                    .formatted(Diary.seconds(patience), what, health.lastAnswer()));
+                    .formatted(Diary.seconds(patience), what, operator.lastAnswer()));
         }
     }
 
     int groups() {
-        return health.await(patience, status -> true).orElseThrow().groups().size() - 1;
+        return operator.await(patience, status -> true).orElseThrow().groups().size() - 1;
     }
 
     private void keepTrying(String what, Runnable action) {

@@ -1,10 +1,12 @@
 package dev.hawser.torture.faults;
 
 import dev.hawser.launch.ServerProcess;
-import dev.hawser.torture.referee.ClientProcess;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Fleet;
+import dev.hawser.rig.Network;
+import dev.hawser.rig.Waits;
+import dev.hawser.torture.referee.Client;
 import dev.hawser.torture.referee.Clients;
-import dev.hawser.torture.referee.Diary;
-import dev.hawser.torture.referee.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -144,13 +146,13 @@ public final class Nemesis {
 
     private Fault killClient() {
         int seat = random.nextInt(clients.seats());
-        ClientProcess client = clients.at(seat);
+        Client client = clients.at(seat);
         client.kill();
         return new Fault("kill " + client, () -> clients.refill(seat));
     }
 
     private Fault freezeClient() {
-        ClientProcess client = clients.at(random.nextInt(clients.seats()));
+        Client client = clients.at(random.nextInt(clients.seats()));
         client.freeze();
         return new Fault("freeze " + client, client::thaw);
     }

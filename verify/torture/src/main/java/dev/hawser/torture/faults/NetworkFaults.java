@@ -1,7 +1,9 @@
 package dev.hawser.torture.faults;
 
 import dev.hawser.launch.ServerProcess;
-import dev.hawser.torture.faults.Network.Node;
+import dev.hawser.rig.Fleet;
+import dev.hawser.rig.Network;
+import dev.hawser.rig.Network.Node;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,8 +52,7 @@ final class NetworkFaults {
 
     /** Cuts some servers off from all other servers and all clients, both ways. */
     Fault isolateAll(List<ServerProcess> servers) {
-        List<Node> inside =
-                servers.stream().map(server -> Node.server(server.id())).toList();
+        List<Node> inside = Node.of(servers);
         return new Fault(
                 "cut " + inside + " from everything else",
                 network.cut((from, to) -> inside.contains(from) != inside.contains(to)));

@@ -1,15 +1,15 @@
 package dev.hawser.torture.faults;
 
 import dev.hawser.launch.ServerProcess;
-import dev.hawser.torture.referee.Diary;
-import java.nio.file.Path;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Fleet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Kills, stops and freezes servers, and takes their disks away. */
+/** Draws which servers to kill, stop and freeze, and whose disks to take away. */
 final class ServerFaults {
     private final Fleet fleet;
     private final int replicas;
@@ -39,10 +39,7 @@ final class ServerFaults {
     }
 
     Fault killAtOnce(List<ServerProcess> servers) {
-        // The signals go out together, so that no server outlives another for long enough to notice.
-        List<ServerProcess> running =
-                servers.stream().filter(ServerProcess::isAlive).toList();
-        running.forEach(server -> ProcessHandle.of(server.pid()).ifPresent(ProcessHandle::destroyForcibly));
+        Fleet.killAtOnce(servers);
         return takeDown("kill at once", servers, ServerProcess::kill);
     }
 
@@ -68,7 +65,7 @@ final class ServerFaults {
     Fault rollBack() {
         ServerProcess server = nextToLoseDisk();
         return withOldCopy.contains(server.id())
-                ? takeDown("roll back the disk of", List.of(server), same -> same.restoreDataFrom(oldCopy(same)))
+                ? takeDown("roll back the disk of", List.of(server), fleet::rollBack)
                 : takeDown("wipe the disk of", List.of(server), ServerProcess::wipe);
     }
 
@@ -78,7 +75,7 @@ final class ServerFaults {
         withOldCopy.remove(any().id());
         for (ServerProcess server : fleet.servers()) {
             if (server.isStore() && withOldCopy.add(server.id())) {
-                server.copyDataTo(oldCopy(server));
+                fleet.keepOldDisk(server);
             }
         }
     }
@@ -118,9 +115,5 @@ final class ServerFaults {
 
     private ServerProcess any() {
         return fleet.any(random);
-    }
-
-    private Path oldCopy(ServerProcess server) {
-        return fleet.folderOf(server).resolve("old-data");
     }
 }

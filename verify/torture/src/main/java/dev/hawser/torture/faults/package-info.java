@@ -1,4 +1,4 @@
-/** What is done to a local cluster and its clients. Only signals, files and sockets are used, never a server's help. */
+/** Which faults strike a local cluster and its clients, and when. {@link dev.hawser.rig} has the means to make them. */
 @NullMarked
 package dev.hawser.torture.faults;
 

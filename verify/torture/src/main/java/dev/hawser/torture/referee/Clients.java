@@ -1,5 +1,7 @@
 package dev.hawser.torture.referee;
 
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Waits;
 import dev.hawser.torture.workload.Assignment;
 import dev.hawser.torture.workload.Lists;
 import java.util.ArrayList;
@@ -17,7 +19,7 @@ public final class Clients {
     private final Diary diary;
     private final Tally tally = new Tally();
     private final List<String> addresses = new ArrayList<>();
-    private final List<ClientProcess> seated = new ArrayList<>();
+    private final List<Client> seated = new ArrayList<>();
     private int started;
 
     Clients(Load load, Lists lists, Resolver resolver, Diary diary) {
@@ -39,7 +41,7 @@ public final class Clients {
         return seated.size();
     }
 
-    public ClientProcess at(int seat) {
+    public Client at(int seat) {
         return seated.get(seat);
     }
 
@@ -57,7 +59,7 @@ public final class Clients {
 
     /** Demands that every client gets one more commit through. */
     public void demandCommits() {
-        Map<ClientProcess, Long> stalled = new LinkedHashMap<>();
+        Map<Client, Long> stalled = new LinkedHashMap<>();
         seated.forEach(client -> stalled.put(client, client.commits()));
         boolean allCommitted = Waits.until(load.patience(), () -> {
             stalled.entrySet().removeIf(client -> client.getKey().commits() > client.getValue());
@@ -70,8 +72,8 @@ public final class Clients {
 
     /** Lets the transactions in flight end, as all must by their deadlines, and ends the processes. */
     void finish() {
-        seated.forEach(ClientProcess::askToFinish);
-        if (!Waits.until(load.patience(), () -> seated.stream().allMatch(ClientProcess::isGone))) {
+        seated.forEach(Client::askToFinish);
+        if (!Waits.until(load.patience(), () -> seated.stream().allMatch(Client::isGone))) {
             diary.violation("transactions have outlived their deadlines in "
                     + seated.stream().filter(client -> !client.isGone()).toList());
         }
@@ -79,13 +81,13 @@ public final class Clients {
     }
 
     void killAll() {
-        seated.forEach(ClientProcess::kill);
+        seated.forEach(Client::kill);
     }
 
-    private ClientProcess startProcess(int seat) {
+    private Client startProcess(int seat) {
         int number = ++started;
         long seed = new SplittableRandom(load.seed() * 1_000_003 + number).nextLong();
         var assignment = new Assignment(number, addresses.get(seat), load.history(), lists, seed, load.rate());
-        return new ClientProcess(assignment, resolver, tally, diary);
+        return new Client(assignment, resolver, tally, diary);
     }
 }

@@ -10,6 +10,7 @@ import dev.hawser.checker.history.Event;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.checker.history.Read;
 import dev.hawser.checker.history.Recorder;
+import dev.hawser.rig.Diary;
 import dev.hawser.torture.workload.Lists;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -4,6 +4,9 @@ import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
 import dev.hawser.TransactionId;
 import dev.hawser.checker.history.HistoryFile;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Operator;
+import dev.hawser.rig.Waits;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.torture.workload.Lists;
 import dev.hawser.torture.workload.Witness;
@@ -33,7 +36,7 @@ public final class Referee implements Closeable {
             new Lists("torture-%06x".formatted(ThreadLocalRandom.current().nextInt(1 << 24)));
     private final HistoryFile history;
     private final Hawser hawser;
-    private final Health health;
+    private final Operator operator;
     private final Resolver resolver;
     private final Clients clients;
     private Duration slowestResolution = Duration.ZERO;
@@ -49,7 +52,7 @@ public final class Referee implements Closeable {
         }
         history = HistoryFile.create(load.history(), PROCESS);
         hawser = builder.deadline(QUESTION_DEADLINE).connect();
-        health = new Health(hawser);
+        operator = new Operator(hawser);
         resolver = new Resolver(new Witness(PROCESS, hawser, history), diary);
         clients = new Clients(load, lists, resolver, diary);
     }
@@ -71,8 +74,8 @@ public final class Referee implements Closeable {
     /** Demands that every group and every client works, though some servers are out. */
     public void demandService() {
         if (demand(
-                status ->
-                        Health.hasMajorities(status) && status.groups().stream().allMatch(group -> group.leader() != 0),
+                status -> Operator.hasMajorities(status)
+                        && status.groups().stream().allMatch(group -> group.leader() != 0),
                 "a group does not work")) {
             clients.demandCommits();
             demandOutcomes(resolver.takeUnknown());
@@ -83,13 +86,13 @@ public final class Referee implements Closeable {
     public void demandRecovery() {
         long healedNanos = System.nanoTime();
         Set<TransactionId> unknown = resolver.takeUnknown();
-        if (!demand(Health::hasMajorities, "a group has no majority")) {
+        if (!demand(Operator::hasMajorities, "a group has no majority")) {
             return;
         }
         Duration untilMajorities = Waits.since(healedNanos);
         Duration untilResolved = demandOutcomes(unknown);
         if (demand(status -> isNothingInDoubtSince(healedNanos, status), "a commit is still in doubt")
-                && demand(Health::isWhole, "the cluster is not whole")) {
+                && demand(Operator::isWhole, "the cluster is not whole")) {
             diary.note("majorities after %s, %d unknown resolved %s later, whole after %s"
                     .formatted(
                             Diary.seconds(untilMajorities),
@@ -131,10 +134,10 @@ public final class Referee implements Closeable {
     }
 
     private boolean demand(Predicate<ClusterStatus> condition, String otherwise) {
-        boolean met = health.await(load.patience(), condition).isPresent();
+        boolean met = operator.await(load.patience(), condition).isPresent();
         if (!met) {
             diary.violation("%s after %s without faults. Status: %s"
-                    .formatted(otherwise, Diary.seconds(load.patience()), health.lastAnswer()));
+                    .formatted(otherwise, Diary.seconds(load.patience()), operator.lastAnswer()));
         }
         return met;
     }

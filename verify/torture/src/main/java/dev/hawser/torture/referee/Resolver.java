@@ -2,6 +2,8 @@ package dev.hawser.torture.referee;
 
 import dev.hawser.TransactionId;
 import dev.hawser.checker.history.Fate;
+import dev.hawser.rig.Diary;
+import dev.hawser.rig.Waits;
 import dev.hawser.torture.workload.Witness;
 import java.time.Duration;
 import java.util.HashMap;

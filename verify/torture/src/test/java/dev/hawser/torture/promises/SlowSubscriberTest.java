@@ -8,7 +8,7 @@ import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.ServerProcess;
-import dev.hawser.torture.referee.Waits;
+import dev.hawser.rig.Waits;
 import dev.hawser.torture.rig.Patience;
 import dev.hawser.torture.rig.Puppet;
 import dev.hawser.torture.rig.Rig;

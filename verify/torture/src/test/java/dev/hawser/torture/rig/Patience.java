@@ -6,7 +6,7 @@ import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
-import dev.hawser.torture.referee.Waits;
+import dev.hawser.rig.Waits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,7 +1,7 @@
 package dev.hawser.torture.rig;
 
 import dev.hawser.launch.ChildJvm;
-import dev.hawser.launch.Signals;
+import dev.hawser.rig.ClientProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -9,12 +9,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** A program in a process of its own, which a test cues with lines, and can freeze or kill. */
 public final class Puppet implements AutoCloseable {
-    private final Process process;
+    private final ClientProcess process;
 
     public Puppet(Class<?> program, String... arguments) {
-        process = ChildJvm.of(program, arguments)
-                .jvmOptions("-Xmx96m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
-                .start();
+        process = new ClientProcess(ChildJvm.of(program, arguments).jvmOptions("-Xmx96m"));
     }
 
     /** For the program: waits for its next cue. */
@@ -25,8 +23,7 @@ public final class Puppet implements AutoCloseable {
     }
 
     public void cue() throws IOException {
-        process.getOutputStream().write('\n');
-        process.getOutputStream().flush();
+        process.cue();
     }
 
     public String nextLine() {
@@ -34,15 +31,15 @@ public final class Puppet implements AutoCloseable {
     }
 
     public void freeze() {
-        Signals.freeze(process.pid());
+        process.freeze();
     }
 
     public void thaw() {
-        Signals.thaw(process.pid());
+        process.thaw();
     }
 
     public void kill() {
-        process.destroyForcibly().onExit().join();
+        process.kill();
     }
 
     @Override
@@ -52,7 +49,7 @@ public final class Puppet implements AutoCloseable {
 
     private String readLine() {
         try {
-            return Objects.requireNonNull(process.inputReader().readLine(), "the program has ended");
+            return Objects.requireNonNull(process.output().readLine(), "the program has ended");
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

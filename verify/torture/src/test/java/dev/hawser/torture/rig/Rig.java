@@ -7,9 +7,9 @@ import dev.hawser.HawserBuilder;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
+import dev.hawser.rig.Operator;
+import dev.hawser.rig.Proxy;
 import dev.hawser.server.admin.ClusterStatus;
-import dev.hawser.torture.faults.Proxy;
-import dev.hawser.torture.referee.Health;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -130,14 +130,14 @@ public final class Rig implements BeforeAllCallback, BeforeEachCallback, AfterEa
 
     /** Waits until every replica has caught up, and every leader is where it will stay. */
     public ClusterStatus awaitSettled() {
-        return awaitStatus(status -> status.settled() && Health.isWhole(status));
+        return awaitStatus(status -> status.settled() && Operator.isWhole(status));
     }
 
     public ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {
-        try (Hawser operator = builder(cluster().addresses()).asOperator().connect()) {
-            var health = new Health(operator);
-            return health.await(Patience.LIMIT, condition)
-                    .orElseThrow(() -> new AssertionError("The status stayed " + health.lastAnswer()));
+        try (Hawser hawser = builder(cluster().addresses()).asOperator().connect()) {
+            var operator = new Operator(hawser);
+            return operator.await(Patience.LIMIT, condition)
+                    .orElseThrow(() -> new AssertionError("The status stayed " + operator.lastAnswer()));
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.hawser.torture.rig;
 
-import dev.hawser.torture.faults.Proxy;
+import dev.hawser.rig.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

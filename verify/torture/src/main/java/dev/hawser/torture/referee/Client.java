@@ -2,13 +2,13 @@ package dev.hawser.torture.referee;
 
 import dev.hawser.TransactionId;
 import dev.hawser.launch.ChildJvm;
-import dev.hawser.launch.Signals;
+import dev.hawser.rig.ClientProcess;
+import dev.hawser.rig.Diary;
 import dev.hawser.torture.workload.Assignment;
 import dev.hawser.torture.workload.ClientMain;
 import dev.hawser.torture.workload.Notice;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,47 +16,41 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A running client, and the transactions that it has in flight. When it dies, they pass to the resolver. */
-public final class ClientProcess {
+public final class Client {
     private final String name;
     private final Resolver resolver;
     private final Tally tally;
     private final Diary diary;
-    private final Process process;
+    private final ClientProcess process;
     private final Set<TransactionId> inFlight = new HashSet<>();
     private final AtomicLong commits = new AtomicLong();
     private final CompletableFuture<@Nullable Void> gone = new CompletableFuture<>();
     private volatile boolean meantToEnd;
 
-    ClientProcess(Assignment assignment, Resolver resolver, Tally tally, Diary diary) {
+    Client(Assignment assignment, Resolver resolver, Tally tally, Diary diary) {
         this.name = assignment.processName();
         this.resolver = resolver;
         this.tally = tally;
         this.diary = diary;
-        process = ChildJvm.of(ClientMain.class)
+        process = new ClientProcess(ChildJvm.of(ClientMain.class)
                 .arguments(assignment.toArguments())
-                .jvmOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4")
-                .errorsTo(assignment.history().resolve(name + ".log"))
-                .start();
+                .jvmOptions("-Xmx512m", "-XX:ActiveProcessorCount=4")
+                .errorsTo(assignment.history().resolve(name + ".log")));
         new Thread(this::listen, name).start();
     }
 
     public void kill() {
         meantToEnd = true;
-        // The process's own method would close the pipe, and lose the last ids in it.
-        process.toHandle().destroyForcibly();
+        process.kill();
         gone.join();
     }
 
     public void freeze() {
-        if (process.isAlive()) {
-            Signals.freeze(process.pid());
-        }
+        process.freeze();
     }
 
     public void thaw() {
-        if (process.isAlive()) {
-            Signals.thaw(process.pid());
-        }
+        process.thaw();
     }
 
     @Override
@@ -70,11 +64,7 @@ public final class ClientProcess {
 
     void askToFinish() {
         meantToEnd = true;
-        try {
-            process.getOutputStream().close();
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+        process.endInput();
     }
 
     boolean isGone() {
@@ -82,7 +72,7 @@ public final class ClientProcess {
     }
 
     private void listen() {
-        try (BufferedReader lines = process.inputReader()) {
+        try (BufferedReader lines = process.output()) {
             lines.lines().map(Notice::parse).forEach(this::hear);
             if (!meantToEnd) {
                 diary.violation(name + " has died by itself");

@@ -1,4 +1,4 @@
-package dev.hawser.torture.faults;
+package dev.hawser.rig;
 
 import dev.hawser.launch.FreePorts;
 import dev.hawser.net.channel.Addresses;
@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
 public final class Proxy implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 << 10;
 
-    private final String address = FreePorts.nextAddress();
+    private final String address;
     private final String target;
     private final UnaryOperator<InputStream> filter;
     private final ServerSocket listener;
@@ -42,6 +42,11 @@ public final class Proxy implements AutoCloseable {
 
     /** Starts a proxy that passes what each connection sends to the target through a filter. */
     public Proxy(String target, UnaryOperator<InputStream> filter) {
+        this(FreePorts.nextAddress(), target, filter);
+    }
+
+    Proxy(String address, String target, UnaryOperator<InputStream> filter) {
+        this.address = address;
         this.target = target;
         this.filter = filter;
         try {

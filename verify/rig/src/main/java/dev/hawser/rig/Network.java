@@ -1,17 +1,29 @@
-package dev.hawser.torture.faults;
+package dev.hawser.rig;
 
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.FreePorts;
+import dev.hawser.launch.ServerProcess;
+import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 
-/** A proxy on every link between the nodes of a local cluster and its clients. For one thread. */
+/** A proxy on every link between the nodes of a local cluster and its clients. Any thread may call it. */
 public final class Network implements AutoCloseable {
-    private final List<Link> links = new ArrayList<>();
+    private final List<Link> links = new CopyOnWriteArrayList<>();
 
-    /** A server by its id, or a client by its seat. */
+    /** A server by its id, or a client by its seat: the number under which its routes were made. */
     public record Node(boolean isServer, int number) {
         public static Node server(int id) {
             return new Node(true, id);
+        }
+
+        public static List<Node> of(List<ServerProcess> servers) {
+            return servers.stream().map(server -> server(server.id())).toList();
         }
 
         public static Node client(int seat) {
@@ -28,9 +40,30 @@ public final class Network implements AutoCloseable {
 
     /** Returns the address at which one node is to reach another that listens at an address. */
     public String route(Node caller, Node callee, String address) {
-        var proxy = new Proxy(address);
+        return route(caller, callee, FreePorts.nextAddress(), address, UnaryOperator.identity());
+    }
+
+    /** Does the same with a proxy that listens at the given front, and passes what the caller sends through a filter. */
+    public String route(Node caller, Node callee, String front, String address, UnaryOperator<InputStream> filter) {
+        var proxy = new Proxy(front, address, filter);
         links.add(new Link(caller, callee, proxy));
         return proxy.address();
+    }
+
+    /** Returns what puts a proxy between each two servers of a plan. */
+    public ClusterPlan.Router router() {
+        return (from, to, address) -> route(Node.server(from), Node.server(to), address);
+    }
+
+    /** Silences what some nodes send to some others, and returns what heals that. */
+    public Runnable cutOneWay(Collection<Node> senders, Collection<Node> receivers) {
+        return cut((from, to) -> senders.contains(from) && receivers.contains(to));
+    }
+
+    /** Silences both directions between two sides, and returns what heals that. */
+    public Runnable cut(Collection<Node> side, Collection<Node> otherSide) {
+        BiPredicate<Node, Node> outward = (from, to) -> side.contains(from) && otherSide.contains(to);
+        return cut(outward.or((from, to) -> outward.test(to, from)));
     }
 
     /** Silences every byte from one node to another for which the test holds, and returns what heals that. */
@@ -70,8 +103,14 @@ public final class Network implements AutoCloseable {
         links.forEach(link -> link.proxy().close());
     }
 
+    /** Healing twice must not open a valve that another cut has shut too. */
     private static Runnable shut(List<Valve> valves) {
         valves.forEach(Valve::shut);
-        return () -> valves.forEach(Valve::open);
+        var healed = new AtomicBoolean();
+        return () -> {
+            if (!healed.getAndSet(true)) {
+                valves.forEach(Valve::open);
+            }
+        };
     }
 }

@@ -1,4 +1,4 @@
-package dev.hawser.torture.faults;
+package dev.hawser.rig;
 
 /** One direction of a link. Several faults may shut it, and it opens when the last has ended. Any thread may call it. */
 public final class Valve {

@@ -1,4 +1,4 @@
-package dev.hawser.torture.referee;
+package dev.hawser.rig;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
@@ -10,15 +10,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
-/** Reads the cluster's status, as an operator would. */
-public final class Health {
-    private final Hawser hawser;
+/** Gives a cluster orders and reads its status, as an operator would. For one thread. */
+public final class Operator {
+    private final BinaryOperator<String> admin;
+    private final Duration pause;
     private String lastAnswer = "none";
 
-    public Health(Hawser hawser) {
-        this.hawser = hawser;
+    public Operator(Hawser hawser) {
+        this(hawser::admin, Waits.POLL);
+    }
+
+    /**
+     * @param admin does what {@link Hawser#admin} does
+     * @param pause how long to wait before asking again
+     */
+    public Operator(BinaryOperator<String> admin, Duration pause) {
+        this.admin = admin;
+        this.pause = pause;
     }
 
     /** Tells whether every group has a majority of replicas that have caught up. */
@@ -37,23 +48,32 @@ public final class Health {
     /** Returns the first status that meets the condition, or nothing if none does within the limit. */
     public Optional<ClusterStatus> await(Duration limit, Predicate<ClusterStatus> condition) {
         List<ClusterStatus> found = new ArrayList<>();
-        Waits.until(limit, () -> ask().filter(condition).map(found::add).isPresent());
+        Waits.until(limit, pause, () -> ask().filter(condition).map(found::add).isPresent());
         return found.stream().findFirst();
     }
 
-    /** Returns the last status as JSON, or why there was none, for a report of what went wrong. */
+    /** Returns the last answer as JSON, or why there was none, for a report of what went wrong. */
     public String lastAnswer() {
         return lastAnswer;
     }
 
     /** Returns the status, unless no gateway gives one. */
     public Optional<ClusterStatus> ask() {
+        return send("status", "{}") ? Optional.of(Json.read(lastAnswer, ClusterStatus.class)) : Optional.empty();
+    }
+
+    /** Repeats a command until it is accepted, and returns whether that was within the limit. */
+    public boolean order(Duration limit, String command, String arguments) {
+        return Waits.until(limit, pause, () -> send(command, arguments));
+    }
+
+    private boolean send(String command, String arguments) {
         try {
-            lastAnswer = hawser.admin("status", "{}");
-            return Optional.of(Json.read(lastAnswer, ClusterStatus.class));
+            lastAnswer = admin.apply(command, arguments);
+            return true;
         } catch (HawserException noAnswer) {
             lastAnswer = noAnswer.toString();
-            return Optional.empty();
+            return false;
         }
     }
 

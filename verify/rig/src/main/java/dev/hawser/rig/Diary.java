@@ -1,4 +1,4 @@
-package dev.hawser.torture.referee;
+package dev.hawser.rig;
 
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -3,22 +3,20 @@ package dev.hawser.audit.fault;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Condition;
 import dev.hawser.audit.record.Recorder;
-import java.io.PrintWriter;
+import dev.hawser.rig.Diary;
 
-/** Notes faults in the record, and tells whoever is watching the run. */
-public final class Diary {
+/** Puts the faults, and what was seen of the servers, into the record for the judge. It tells the diary too. */
+public final class Evidence {
     private final Recorder recorder;
-    private final PrintWriter out;
-    private final long startNanos = System.nanoTime();
+    private final Diary diary;
 
-    public Diary(Recorder recorder, PrintWriter out) {
+    public Evidence(Recorder recorder, Diary diary) {
         this.recorder = recorder;
-        this.out = out;
+        this.diary = diary;
     }
 
     public void say(String text) {
-        out.printf("%6.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, text);
-        out.flush();
+        diary.note(text);
     }
 
     /** Records that a condition holds for as long as the action takes. */
