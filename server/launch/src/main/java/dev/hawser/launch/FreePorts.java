@@ -3,15 +3,21 @@ package dev.hawser.launch;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds loopback ports to listen on. They lie below the range that systems hand to outgoing connections, so that a
- * stopped server's port is still free when it comes back.
+ * stopped server's port is still free when it comes back. Other JVMs that use this class keep off them too, for as
+ * long as this one lives: each locks, in a file that all share, the byte whose position is the port.
  */
 public final class FreePorts {
     private static final int FIRST = 10_000;
@@ -20,6 +26,7 @@ public final class FreePorts {
     private static final int COUNT = countBelowOutgoingPorts();
     private static final AtomicInteger CURSOR =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(COUNT));
+    private static final @Nullable FileChannel RESERVATIONS = openReservations();
 
     private FreePorts() {}
 
@@ -27,7 +34,7 @@ public final class FreePorts {
     public static String nextAddress() {
         for (int tried = 0; tried < COUNT; tried++) {
             int port = FIRST + Math.floorMod(CURSOR.getAndIncrement(), COUNT);
-            if (isFree(port)) {
+            if (reserve(port) && isFree(port)) {
                 return loopback(port);
             }
         }
@@ -45,6 +52,25 @@ public final class FreePorts {
             return count >= LEAST_COUNT ? Math.min(count, USUAL_COUNT) : USUAL_COUNT;
         } catch (IOException notLinux) {
             return USUAL_COUNT;
+        }
+    }
+
+    private static @Nullable FileChannel openReservations() {
+        Path file = Path.of(System.getProperty("java.io.tmpdir"), "hawser-ports-" + System.getProperty("user.name"));
+        try {
+            return FileChannel.open(
+                    file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+        } catch (IOException unwritable) {
+            return null;
+        }
+    }
+
+    /** Returns false only if another JVM is known to have the port. */
+    private static boolean reserve(int port) {
+        try {
+            return RESERVATIONS == null || RESERVATIONS.tryLock(port, 1, false) != null;
+        } catch (OverlappingFileLockException | IOException oursAlreadyOrNoLocks) {
+            return true;
         }
     }
 
