@@ -21,4 +21,10 @@ public interface Index<A, K, V> {
      * the whole map. Prefer this for an attribute that is unique.
      */
     Map.@Nullable Entry<K, V> findAny(ReadContext context, A attribute);
+
+    /**
+     * Returns the entries that the index leaves out because they cannot be read, or because its function threw, each with
+     * the cause. They are also logged. In a transaction this counts as a read of the whole map.
+     */
+    Map<K, MappingException> unreadable(ReadContext context);
 }

@@ -11,7 +11,8 @@ import dev.hawser.client.collections.StoredSet;
  * An open share: a named group of collections, of which this process has a live copy.
  *
  * <p>The methods that give collections are local and cheap. A collection needs no creating: it is empty until written.
- * Its name, kind and key type together identify it. A name has 1 to 100 characters, with no slash or control character.
+ * Its name and kind identify it. Using a map or set with another type of key than it holds throws {@link
+ * MappingException}. A name has 1 to 100 characters, with no slash or control character.
  *
  * <p>Keys are {@code String}, {@code Long}, {@code Integer} or {@code UUID}. Numbers sort by value, strings by code
  * point, and UUIDs as their text does. Values are records, enums, primitives and their boxes, {@code String}, {@code

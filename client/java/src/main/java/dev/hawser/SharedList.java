@@ -35,11 +35,18 @@ public interface SharedList<V> extends SharedCollection {
     V get(ReadContext context, String id);
 
     /**
-     * Changes an element's value. Reads that element, but not the order.
+     * Changes an element's value, by the rule of {@link SharedMap#put}. Reads that element, but not the order.
      *
      * @return false, having changed nothing, if it is gone
      */
     boolean replace(Transaction tx, String id, V value);
+
+    /**
+     * Changes an element's value, and keeps nothing of the old one, as {@link SharedMap#overwrite} does. Reads that element.
+     *
+     * @return false, having changed nothing, if it is gone
+     */
+    boolean overwrite(Transaction tx, String id, V value);
 
     /** Sets some fields of an element's value, as {@link SharedMap#update} does. Blind. */
     void update(Transaction tx, String id, Update update);
@@ -51,9 +58,7 @@ public interface SharedList<V> extends SharedCollection {
     Map<String, V> entries(ReadContext context);
 
     /** Returns the values in list order. */
-    default List<V> values(ReadContext context) {
-        return List.copyOf(entries(context).values());
-    }
+    List<V> values(ReadContext context);
 
     /** Counts the elements, which reads the order. */
     default int size(ReadContext context) {

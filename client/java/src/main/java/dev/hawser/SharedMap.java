@@ -26,10 +26,26 @@ public interface SharedMap<K, V> extends SharedCollection {
     boolean containsKey(ReadContext context, K key);
 
     /**
-     * Sets the value. If the transaction has read the key, only the fields that differ are sent; otherwise the write is
-     * blind. Stored fields that this version of the record does not have are kept.
+     * Sets the value. Another version of the record may have stored fields that this one lacks, and one rule says where
+     * those go.
+     *
+     * <ul>
+     *   <li>A record that was <b>read</b>, from anywhere and at any time, brings its own, and replaces what is there.
+     *   <li>A record that the application <b>built</b> is an edit of what is there, whose other fields are kept.
+     * </ul>
+     *
+     * The same holds for each record inside the value. If the transaction has read the key, only the fields that differ are
+     * sent. Otherwise the write is blind, unless it has to keep a part of a nested value.
+     *
+     * @throws MappingException if this would merge the record into an object of an unrelated type
      */
     void put(Transaction tx, K key, V value);
+
+    /**
+     * Sets the value, and keeps nothing of the object that is there. Use this when a newly built record stands for another
+     * thing than the one under the key. Blind.
+     */
+    void overwrite(Transaction tx, K key, V value);
 
     /** Removes the value, if there is one. Blind. */
     void delete(Transaction tx, K key);
@@ -43,12 +59,17 @@ public interface SharedMap<K, V> extends SharedCollection {
     void update(Transaction tx, K key, Update update);
 
     /**
-     * Moves an object to the same key of another map, in any open share, replacing what is there. Unlike a delete and a
-     * put, this takes along the fields that this version of the record does not have. Reads the key.
+     * Moves an object byte for byte to a key of this or another map, in any open share, replacing what is there. Reads the
+     * key that it leaves. To move and change an object, move it first, and then put the changed value at the target.
      *
      * @return false, having changed nothing, if there is no such object
      */
-    boolean moveTo(Transaction tx, K key, SharedMap<K, V> target);
+    <T> boolean moveTo(Transaction tx, K key, SharedMap<T, V> target, T targetKey);
+
+    /** Moves an object to the same key of another map. */
+    default boolean moveTo(Transaction tx, K key, SharedMap<K, V> target) {
+        return moveTo(tx, key, target, key);
+    }
 
     /** Returns all entries, as a map that cannot be changed and iterates in key order. */
     default Map<K, V> entries(ReadContext context) {

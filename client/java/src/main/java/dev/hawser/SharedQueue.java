@@ -22,6 +22,14 @@ public interface SharedQueue<V> extends SharedCollection {
         return head != null ? head : tx.<V>awaitChange();
     }
 
+    /**
+     * Removes the value at the head without decoding it. This gets past one for which {@link #poll} throws {@link
+     * MappingException}.
+     *
+     * @return false if the queue is empty
+     */
+    boolean discard(Transaction tx);
+
     /** Returns all values, head first. */
     List<V> values(ReadContext context);
 

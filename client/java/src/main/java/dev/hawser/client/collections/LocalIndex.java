@@ -1,5 +1,11 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.client.values.CollectionKey;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.hawser.MappingException;
+import dev.hawser.client.values.ReadOnly;
+import java.util.TreeMap;
 import dev.hawser.Index;
 import dev.hawser.ReadContext;
 import dev.hawser.client.copy.Pages;
@@ -22,12 +28,15 @@ import org.jspecify.annotations.Nullable;
  * snapshot, however old, or with a transaction's own writes. It pins the last version that it was asked about.
  */
 final class LocalIndex<A, K, V> implements Index<A, K, V> {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalIndex.class);
+
     private final StoredMap<K, V> map;
-    private final Function<byte[], @Nullable A> attributeOf;
+    private final Function<? super V, ? extends @Nullable A> attributeOf;
     private final Map<A, Set<Key>> keysByAttribute = new HashMap<>();
+    private final Map<Key, MappingException> leftOut = new TreeMap<>();
     private Pages indexed = Pages.EMPTY;
 
-    LocalIndex(StoredMap<K, V> map, Function<byte[], @Nullable A> attributeOf) {
+    LocalIndex(StoredMap<K, V> map, Function<? super V, ? extends @Nullable A> attributeOf) {
         this.map = map;
         this.attributeOf = attributeOf;
     }
@@ -41,7 +50,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             K key = map.keyAt(stored);
             entries.put(key, map.require(context, key));
         }
-        return Collections.unmodifiableMap(entries);
+        return ReadOnly.map(entries);
     }
 
     @Override
@@ -56,6 +65,16 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         return Map.entry(key, map.require(context, key));
     }
 
+    @Override
+    public synchronized Map<K, MappingException> unreadable(ReadContext context) {
+        ShareReader reader = map.reader(context);
+        reader.dependOn(map.keys.range());
+        moveTo(reader.pages());
+        Map<K, MappingException> failures = new LinkedHashMap<>();
+        leftOut.forEach((key, failure) -> failures.put(map.keyAt(key), failure));
+        return ReadOnly.map(failures);
+    }
+
     private synchronized List<Key> lookUp(Pages version, A attribute, int limit) {
         if (version != indexed) {
             moveTo(version);
@@ -65,29 +84,43 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
                 .toList();
     }
 
-    /** Calls the application's function before changing anything, so that an exception leaves the index whole. */
+    /** Calls the application's code before changing anything, so that an error leaves the index whole. */
     private void moveTo(Pages version) {
         List<Move<A>> moves = new ArrayList<>();
-        indexed.diff(version, map.keys.range(), key -> moves.add(new Move<A>(key, at(indexed, key), at(version, key))));
+        indexed.diff(version, map.keys.range(), key -> moves.add(new Move<A>(key, at(indexed, key).attribute(), at(version, key))));
+        boolean wasWhole = leftOut.isEmpty();
         for (Move<A> move : moves) {
             Set<Key> old = keysByAttribute.get(move.from());
             if (old != null && old.remove(move.key()) && old.isEmpty()) {
                 keysByAttribute.remove(move.from());
             }
-            if (move.to() != null) {
-                keysByAttribute
-                        .computeIfAbsent(move.to(), any -> new TreeSet<>())
-                        .add(move.key());
+            leftOut.remove(move.key());
+            if (move.to().failure() != null) {
+                leftOut.put(move.key(), move.to().failure());
+            } else if (move.to().attribute() != null) {
+                keysByAttribute.computeIfAbsent(move.to().attribute(), any -> new TreeSet<>()).add(move.key());
             }
         }
         indexed = version;
+        if (wasWhole && !leftOut.isEmpty()) {
+            LOG.warn("An index of {} leaves out what it cannot read. {}", map, leftOut.values().iterator().next().getMessage());
+        }
     }
 
-    private @Nullable A at(Pages version, Key key) {
+    private Reading<A> at(Pages version, Key key) {
         byte[] object = version.get(key);
-        return object == null ? null : attributeOf.apply(object);
+        try {
+            return new Reading<>(object == null ? null : attributeOf.apply(map.valueAt(key, object)), null);
+        } catch (MappingException e) {
+            return new Reading<>(null, e);
+        } catch (RuntimeException e) {
+            String place = map.share() + ":" + CollectionKey.describe(key);
+            return new Reading<>(null, new MappingException("The index's function threw " + e + " for " + place + ".", e));
+        }
     }
 
-    private record Move<A>(
-            Key key, @Nullable A from, @Nullable A to) {}
+    /** An entry's attribute, or why it could not be found. An absent entry has neither. */
+    private record Reading<A>(@Nullable A attribute, @Nullable MappingException failure) {}
+
+    private record Move<A>(Key key, @Nullable A from, Reading<A> to) {}
 }

@@ -1,5 +1,8 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.MappingException;
+import dev.hawser.client.values.ReadOnly;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedCollection;
@@ -22,6 +25,9 @@ import java.util.function.BiFunction;
 abstract class StoredCollection implements SharedCollection {
     final CollectionKey keys;
     private final String share;
+
+    /** Whether the key type is known to be right. Threads may race on this, which only repeats the check. */
+    private boolean keyTypeChecked;
 
     StoredCollection(String share, String name, CollectionKind kind) {
         this.share = share;
@@ -49,11 +55,15 @@ abstract class StoredCollection implements SharedCollection {
     }
 
     final ShareReader reader(ReadContext context) {
-        return Raw.reader(context, share);
+        ShareReader reader = Raw.reader(context, share);
+        checkKeyType(reader.base());
+        return reader;
     }
 
     final ShareWriter writer(Transaction tx) {
-        return Raw.writer(tx, share);
+        ShareWriter writer = Raw.writer(tx, share);
+        checkKeyType(writer.base());
+        return writer;
     }
 
     final Set<Key> changed(ChangeSet changes) {
@@ -64,7 +74,7 @@ abstract class StoredCollection implements SharedCollection {
     final <T> List<T> collect(ReadContext context, KeyRange range, BiFunction<Key, byte[], T> function) {
         List<T> results = new ArrayList<>();
         reader(context).scan(range, (key, object) -> results.add(function.apply(key, object)));
-        return Collections.unmodifiableList(results);
+        return ReadOnly.list(results);
     }
 
     final int count(ReadContext context, KeyRange range) {
@@ -75,5 +85,27 @@ abstract class StoredCollection implements SharedCollection {
             count++;
         }
         return count;
+    }
+
+    /** Keys of each type are stored apart, so a map or set that is opened with the wrong type would look empty. */
+    private void checkKeyType(ShareCopy copy) {
+        if (keyTypeChecked) {
+            return;
+        }
+        List<CollectionKind> others = keys.kind().withOtherKeys();
+        if (others.isEmpty() || copy.contents().mayHoldAny(keys.range())) {
+            keyTypeChecked = true;
+            return;
+        }
+        if (!copy.contents().mayHoldAny(keys.namesakes())) {
+            return;
+        }
+        for (CollectionKind other : others) {
+            Key found = copy.pages().firstIn(CollectionKey.of(name(), other).range());
+            if (found != null) {
+                throw new MappingException(this + " was opened with " + keys.kind().keyType() + " keys, but holds "
+                        + other.keyType() + " keys, such as " + CollectionKey.describe(found) + ".");
+            }
+        }
     }
 }

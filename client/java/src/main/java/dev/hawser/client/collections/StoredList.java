@@ -1,5 +1,7 @@
 package dev.hawser.client.collections;
 
+import java.util.ArrayList;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedList;
 import dev.hawser.Transaction;
@@ -79,6 +81,16 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
     }
 
     @Override
+    public boolean overwrite(Transaction tx, String id, V value) {
+        Key key = keys.keyOf(id);
+        if (reader(tx).get(key) == null) {
+            return false;
+        }
+        mapper.overwrite(writer(tx), key, value);
+        return true;
+    }
+
+    @Override
     public void update(Transaction tx, String id, Update update) {
         mapper.update(writer(tx), keys.keyOf(id), update);
     }
@@ -100,7 +112,12 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
                 entries.put(id, value);
             }
         }
-        return Collections.unmodifiableMap(entries);
+        return ReadOnly.map(entries);
+    }
+
+    @Override
+    public List<V> values(ReadContext context) {
+        return ReadOnly.list(new ArrayList<>(entries(context).values()));
     }
 
     @Override

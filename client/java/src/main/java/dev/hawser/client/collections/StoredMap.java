@@ -1,5 +1,7 @@
 package dev.hawser.client.collections;
 
+import java.util.NoSuchElementException;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.ChangeSet;
 import dev.hawser.EntryChange;
 import dev.hawser.Index;
@@ -42,7 +44,11 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public V require(ReadContext context, K key) {
-        return ref(key).require(context);
+        V value = get(context, key);
+        if (value == null) {
+            throw new NoSuchElementException("There is no " + ref(key) + ".");
+        }
+        return value;
     }
 
     @Override
@@ -56,6 +62,11 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     }
 
     @Override
+    public void overwrite(Transaction tx, K key, V value) {
+        mapper.overwrite(writer(tx), keys.keyOf(key), value);
+    }
+
+    @Override
     public void delete(Transaction tx, K key) {
         writer(tx).write(new Change.Delete(keys.keyOf(key)));
     }
@@ -66,13 +77,13 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     }
 
     @Override
-    public boolean moveTo(Transaction tx, K key, SharedMap<K, V> target) {
-        StoredMap<K, V> other = (StoredMap<K, V>) target;
+    public <T> boolean moveTo(Transaction tx, K key, SharedMap<T, V> target, T targetKey) {
+        StoredMap<T, V> other = (StoredMap<T, V>) target;
         byte[] object = reader(tx).get(keys.keyOf(key));
         if (object == null) {
             return false;
         }
-        Change.Put arrival = new Change.Put(other.keys.keyOf(key), object);
+        Change.Put arrival = new Change.Put(other.keys.keyOf(targetKey), object);
         ShareWriter destination = other.writer(tx);
         delete(tx, key);
         destination.write(arrival);
@@ -90,11 +101,11 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         Map<K, V> entries = new LinkedHashMap<>();
         if (limit > 0 && start.compareTo(end) < 0) {
             reader.scan(new KeyRange(start, end), (key, object) -> {
-                entries.put(keyAt(key), mapper.decode(object));
+                entries.put(keyAt(key), valueAt(key, object));
                 return entries.size() < limit;
             });
         }
-        return Collections.unmodifiableMap(entries);
+        return ReadOnly.map(entries);
     }
 
     @Override
@@ -104,7 +115,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public List<V> values(ReadContext context) {
-        return collect(context, keys.range(), (key, object) -> mapper.decode(object));
+        return collect(context, keys.range(), this::valueAt);
     }
 
     @Override
@@ -119,7 +130,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public <A> Index<A, K, V> index(Function<? super V, ? extends @Nullable A> attribute) {
-        return new LocalIndex<>(this, object -> attribute.apply(mapper.decode(object)));
+        return new LocalIndex<>(this, attribute);
     }
 
     @Override
@@ -132,8 +143,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         return Raw.differences(changes, share(), keys.range()).stream()
                 .map(difference -> new EntryChange<K, V>(
                         keyAt(difference.key()),
-                        decodeIfPresent(difference.before()),
-                        decodeIfPresent(difference.after())))
+                        decodeIfPresent(difference.key(), difference.before()),
+                        decodeIfPresent(difference.key(), difference.after())))
                 .toList();
     }
 
@@ -147,8 +158,12 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         ObjectVersions.require(writer(tx), keys.keyOf(key), version);
     }
 
-    private @Nullable V decodeIfPresent(byte @Nullable [] object) {
-        return object == null ? null : mapper.decode(object);
+    private @Nullable V decodeIfPresent(Key stored, byte @Nullable [] object) {
+        return object == null ? null : valueAt(stored, object);
+    }
+
+    V valueAt(Key stored, byte[] object) {
+        return mapper.decode(share(), stored, object);
     }
 
     K keyAt(Key stored) {

@@ -30,7 +30,7 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
     @Override
     public @Nullable V peek(ReadContext context) {
         Map.Entry<Key, byte[]> head = head(context);
-        return head == null ? null : mapper.decode(head.getValue());
+        return head == null ? null : mapper.decode(share(), head.getKey(), head.getValue());
     }
 
     @Override
@@ -39,14 +39,23 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
         if (head == null) {
             return null;
         }
-        V value = mapper.decode(head.getValue());
+        V value = mapper.decode(share(), head.getKey(), head.getValue());
         writer(tx).write(new Change.Delete(head.getKey()));
         return value;
     }
 
     @Override
+    public boolean discard(Transaction tx) {
+        Map.Entry<Key, byte[]> head = head(tx);
+        if (head != null) {
+            writer(tx).write(new Change.Delete(head.getKey()));
+        }
+        return head != null;
+    }
+
+    @Override
     public List<V> values(ReadContext context) {
-        return collect(context, keys.range(), (key, object) -> mapper.decode(object));
+        return collect(context, keys.range(), (key, object) -> mapper.decode(share(), key, object));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.client.copy;
 
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Key;
 import java.util.Arrays;
 import java.util.Objects;
@@ -40,6 +41,12 @@ public final class Contents {
                 && mine.tail == theirs.tail
                 && !mine.tail.mayHaveChanged(key, Math.min(mine.length, theirs.length));
         return untouched || Arrays.equals(get(key), other.get(key));
+    }
+
+    /** Returns false only if the range has no object. It is true also for some that were lately emptied, but never folds. */
+    public boolean mayHoldAny(KeyRange range) {
+        Form now = form;
+        return now.tail != null ? now.tail.mentionsAny(range, now.length) : Objects.requireNonNull(now.pages).firstIn(range) != null;
     }
 
     /** Returns the objects in order. The first call folds the tail, which is kept short from then on. */

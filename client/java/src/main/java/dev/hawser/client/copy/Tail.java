@@ -1,5 +1,7 @@
 package dev.hawser.client.copy;
 
+import java.util.Arrays;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -148,6 +150,24 @@ final class Tail {
     /** Tells whether a change to the key may have been appended since the tail had the length. */
     boolean mayHaveChanged(Key key, int since) {
         return newest(key.hashCode()) > since;
+    }
+
+    /** Tells whether a key of the range is in the pages, or in a change up to the length. */
+    boolean mentionsAny(KeyRange range, int through) {
+        if (base.firstIn(range) != null) {
+            return true;
+        }
+        var change = new ChangeCursor();
+        byte[] from = range.from().bytes();
+        byte[] to = range.to().bytes();
+        for (int next = 0; next < through; next = change.end()) {
+            change.moveTo(changes, next + LINK_BYTES, through);
+            if (Arrays.compareUnsigned(changes, change.keyStart(), change.keyEnd(), from, 0, from.length) >= 0
+                    && Arrays.compareUnsigned(changes, change.keyStart(), change.keyEnd(), to, 0, to.length) < 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the objects as they were at the length. It goes on from the last fold, by any thread, if it can. */

@@ -35,8 +35,11 @@ interface Codec {
         return true;
     }
 
-    /** Returns whether a newer version of this type can store things that decoding drops: fields or enum constants. */
-    default boolean evolves() {
+    /**
+     * Returns whether decoding the stored value hides a part of it from the application, at any depth. Those parts are
+     * the fields and enum constants that only another version of the type has.
+     */
+    default boolean hides(Slice stored) {
         return false;
     }
 
@@ -45,9 +48,9 @@ interface Codec {
         return true;
     }
 
-    /** Returns the fresh value, with whatever decoding dropped from the stored one put back. Neither is null. */
-    default byte[] restoreUnknown(byte[] stored, byte[] fresh) {
-        return fresh;
+    /** Encodes a value together with the hidden parts of a stored one, which {@link #hides} some. */
+    default byte[] encodeKeeping(@Nullable Object value, Slice stored) {
+        return encodeNullable(value);
     }
 
     default byte[] encodeNullable(@Nullable Object value) {
@@ -66,24 +69,13 @@ interface Codec {
         return Tag.NULL.marks(value) ? whenNull() : decode(value);
     }
 
-    /** Returns what this version would write after reading the stored value. */
-    default byte[] rewrite(byte[] stored) {
-        return encodeNullable(decodeNullable(Slice.of(stored)));
-    }
-
-    /** Returns what to store when the application writes the fresh value over the stored one. Either may be null. */
-    default byte[] overwrite(byte[] stored, byte[] fresh) {
-        if (!evolves() || Arrays.equals(stored, fresh) || Tag.NULL.marks(Slice.of(stored))) {
-            return fresh;
-        }
+    /** Encodes a value as an edit of the stored one, if there is one. */
+    default byte[] encodeOver(@Nullable Object value, @Nullable Slice stored) {
         try {
-            if (Tag.NULL.marks(Slice.of(fresh))) {
-                return knows(Slice.of(stored)) || decode(Slice.of(stored)) != null ? fresh : stored;
-            }
-            return restoreUnknown(stored, fresh);
-        } catch (MalformedException | MappingException ofAnotherType) {
+            return stored != null && hides(stored) ? encodeKeeping(value, stored) : encodeNullable(value);
+        } catch (MalformedException | MappingException unreadable) {
             // Writing over a value that cannot be read is the only way to repair it.
-            return fresh;
+            return encodeNullable(value);
         }
     }
 }

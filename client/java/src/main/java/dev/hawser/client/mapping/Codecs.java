@@ -36,15 +36,16 @@ final class Codecs {
     }
 
     private Codec buildPlain(Class<?> type, String place) {
-        Codec known = type.isRecord() ? records.get(type) : ScalarCodec.of(type);
+        Codec known = records.containsKey(type) ? records.get(type) : ScalarCodec.of(type);
         if (known != null) {
             return known;
         }
         if (type.isEnum()) {
             return new EnumCodec(type);
         }
-        if (type.isRecord()) {
-            RecordCodec codec = new RecordCodec(type);
+        Shape shape = Shape.of(type);
+        if (shape != null) {
+            RecordCodec codec = new RecordCodec(type, shape);
             records.put(type, codec);
             codec.mapComponents(this::build);
             return codec;

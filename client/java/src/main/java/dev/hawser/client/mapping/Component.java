@@ -1,19 +1,38 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Tag;
+import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.bytes.Slice;
-import java.lang.invoke.MethodHandle;
-
+import java.nio.charset.StandardCharsets;
+import dev.hawser.client.values.Tag;
+import dev.hawser.client.values.Values;
 /**
- * One component of a record.
+ * One stored field of a record.
  *
  * @param storedName the name in UTF-8
- * @param position its place among the constructor's parameters
- * @param accessor a handle from object to object
+ * @param position its place among the constructor's parameters, or -1 if it is none of them
  */
-record Component(String name, byte[] storedName, int position, MethodHandle accessor, Codec codec) {
+record Component(Shape.Property property, byte[] storedName, int position, Codec codec) {
+    Component(Shape.Property property, int position, Codec codec) {
+        this(property, property.name().getBytes(StandardCharsets.UTF_8), position, codec);
+    }
+
+    String name() {
+        return property.name();
+    }
+
     /** Returns whether the encoded value is stored by leaving the field out. */
     boolean omits(byte[] value) {
-        return codec.omitsNull() && Tag.NULL.marks(Slice.of(value));
+        return codec.omitsNull() && !property.hasDefault() && Tag.NULL.marks(Slice.of(value));
+    }
+
+    /** Returns whether every object that this version writes has the field. */
+    boolean isAlwaysStored() {
+        return !omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive());
+    }
+
+    /** Returns the constructor's argument for an object that lacks the field. */
+    @Nullable
+    Object whenMissing() {
+        return property.hasDefault() ? Shape.DEFAULT : codec.whenMissing();
     }
 }

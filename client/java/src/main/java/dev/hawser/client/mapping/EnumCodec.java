@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import java.util.Objects;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
@@ -42,8 +43,8 @@ final class EnumCodec implements Codec {
     }
 
     @Override
-    public boolean evolves() {
-        return true;
+    public boolean hides(Slice stored) {
+        return Tag.STRING.marks(stored) && !knows(stored);
     }
 
     @Override
@@ -52,7 +53,7 @@ final class EnumCodec implements Codec {
     }
 
     @Override
-    public byte[] restoreUnknown(byte[] stored, byte[] fresh) {
-        return Arrays.equals(rewrite(stored), fresh) ? stored : fresh;
+    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
+        return Objects.equals(value, decode(stored)) ? Values.copy(stored) : encodeNullable(value);
     }
 }

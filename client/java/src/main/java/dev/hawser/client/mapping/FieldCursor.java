@@ -1,17 +1,19 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.objects.Fields;
 import org.jspecify.annotations.Nullable;
-
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.client.values.Values;
 /** Finds fields in an object in one pass, when asked for them in stored order. */
 final class FieldCursor {
     private final ByteReader fields;
     private @Nullable Slice nextName;
+    private boolean passedAny;
 
-    FieldCursor(ByteReader fields) {
-        this.fields = fields;
+    FieldCursor(Slice fields) {
+        this.fields = fields.reader();
         nextName = readName();
     }
 
@@ -28,8 +30,45 @@ final class FieldCursor {
             if (order == 0) {
                 return value;
             }
+            passedAny = true;
         }
         return null;
+    }
+
+    /** Copies the fields that come before a name to the output, or all that are left if it is null. */
+    void copyUntil(byte @Nullable [] name, ByteWriter out) {
+        for (; nextName != null && (name == null || Values.compare(nextName, name) < 0); nextName = readName()) {
+            out.writeBytes(Values.copy(nextName)).writeBytes(fields.readBytes());
+        }
+    }
+
+    /** Returns whether the object has fields besides those that were asked for so far. */
+    boolean hasOthers() {
+        return passedAny || nextName != null;
+    }
+
+    /** Returns the patch that makes one object of another. */
+    static byte[] difference(byte[] before, byte[] after) {
+        ByteWriter patch = new ByteWriter();
+        FieldCursor old = new FieldCursor(Slice.of(before));
+        for (ByteReader fresh = new ByteReader(after); fresh.hasMore(); ) {
+            byte[] name = fresh.readBytes();
+            byte[] value = fresh.readBytes();
+            old.removeUntil(name, patch);
+            Slice oldValue = old.advanceTo(name);
+            if (oldValue == null || Values.compare(oldValue, value) != 0) {
+                patch.writeBytes(name).writeBytes(value);
+            }
+        }
+        old.removeUntil(null, patch);
+        return patch.toArray();
+    }
+
+    private void removeUntil(byte @Nullable [] name, ByteWriter patch) {
+        for (; nextName != null && (name == null || Values.compare(nextName, name) < 0); nextName = readName()) {
+            patch.writeBytes(Values.copy(nextName)).writeBytes(Fields.NONE);
+            fields.readSlice();
+        }
     }
 
     private @Nullable Slice readName() {

@@ -1,5 +1,7 @@
 package dev.hawser.client.mapping;
 
+import java.util.HashMap;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
@@ -26,35 +28,38 @@ record ListCodec(Codec element) implements ContainerCodec {
         for (Slice part : Values.toParts(Tag.LIST, value)) {
             items.add(element.decodeNullable(part));
         }
-        return Collections.unmodifiableList(items);
+        return ReadOnly.list(items);
     }
 
     @Override
     public Object whenMissing() {
-        return List.of();
+        return ReadOnly.list(List.of());
     }
 
     @Override
-    public boolean evolves() {
-        return element.evolves();
+    public boolean hides(Slice stored) {
+        return !(element instanceof ScalarCodec)
+                && Tag.LIST.marks(stored)
+                && Values.toParts(Tag.LIST, stored).stream().anyMatch(element::hides);
     }
 
     /**
-     * An element that the application left as it was keeps its stored form, wherever it has moved. An edited one cannot be
-     * told from a new one, and matching by position would hand one element's fields to another.
+     * An element that equals a stored one is taken for it, wherever it has moved. An edited one cannot be told from a new
+     * one, and matching by position would hand one element's fields to another.
      */
     @Override
-    public byte[] restoreUnknown(byte[] stored, byte[] fresh) {
-        Map<byte[], Deque<byte[]>> storedByRewritten = new TreeMap<>(Arrays::compareUnsigned);
-        for (byte[] item : Values.copyParts(Tag.LIST, stored)) {
-            storedByRewritten
-                    .computeIfAbsent(element.rewrite(item), rewritten -> new ArrayDeque<>())
-                    .add(item);
+    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
+        if (value == null) {
+            return Values.NULL;
+        }
+        Map<@Nullable Object, Deque<Slice>> storedByValue = new HashMap<>();
+        for (Slice part : Values.toParts(Tag.LIST, stored)) {
+            storedByValue.computeIfAbsent(element.decodeNullable(part), any -> new ArrayDeque<>()).add(part);
         }
         List<byte[]> parts = new ArrayList<>();
-        for (byte[] item : Values.copyParts(Tag.LIST, fresh)) {
-            Deque<byte[]> originals = storedByRewritten.get(item);
-            parts.add(originals == null || originals.isEmpty() ? item : originals.remove());
+        for (Object item : (List<?>) value) {
+            Deque<Slice> equal = storedByValue.get(item);
+            parts.add(element.encodeOver(item, equal == null ? null : equal.poll()));
         }
         return Values.ofParts(Tag.LIST, parts);
     }

@@ -1,5 +1,7 @@
 package dev.hawser.client.mapping;
 
+import java.util.HashMap;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
@@ -31,37 +33,49 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
                 entries.put(keys.decodeNullable(parts.get(i)), values.decodeNullable(parts.get(i + 1)));
             }
         }
-        return Collections.unmodifiableMap(entries);
+        return ReadOnly.map(entries);
     }
 
     @Override
     public Object whenMissing() {
-        return Map.of();
+        return ReadOnly.map(Map.of());
     }
 
     @Override
-    public boolean evolves() {
-        return keys.evolves() || values.evolves();
+    public boolean hides(Slice stored) {
+        if (!Tag.MAP.marks(stored) || (keys instanceof ScalarCodec && values instanceof ScalarCodec)) {
+            return false;
+        }
+        List<Slice> parts = Values.toParts(Tag.MAP, stored);
+        for (int i = 0; i < parts.size(); i += 2) {
+            if (keys.hides(parts.get(i)) || values.hides(parts.get(i + 1))) {
+                return true;
+            }
+        }
+        return false;
     }
 
+    /** A value is an edit of the stored one under the same key. */
     @Override
-    public byte[] restoreUnknown(byte[] stored, byte[] fresh) {
-        NavigableMap<byte[], byte[]> wanted = Values.toPairs(Tag.MAP, Slice.of(fresh));
-        NavigableMap<byte[], byte[]> added = new TreeMap<>(wanted);
+    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
+        if (value == null) {
+            return Values.NULL;
+        }
+        Map<@Nullable Object, @Nullable Object> wanted = new HashMap<>((Map<?, ?>) value);
+        Map<@Nullable Object, @Nullable Object> added = new HashMap<>(wanted);
         NavigableMap<byte[], byte[]> pairs = Values.newPairs();
-        Values.toPairs(Tag.MAP, Slice.of(stored)).forEach((key, storedValue) -> {
-            if (!keys.knows(Slice.of(key))) {
-                pairs.put(key, storedValue);
+        Values.toPairs(Tag.MAP, stored).forEach((storedKey, storedValue) -> {
+            if (!keys.knows(Slice.of(storedKey))) {
+                pairs.put(storedKey, storedValue);
                 return;
             }
-            byte[] rewrittenKey = keys.rewrite(key);
-            byte[] freshValue = wanted.get(rewrittenKey);
-            if (freshValue != null) {
-                pairs.put(key, values.overwrite(storedValue, freshValue));
-                added.remove(rewrittenKey);
+            Object key = keys.decodeNullable(Slice.of(storedKey));
+            if (wanted.containsKey(key)) {
+                pairs.put(storedKey, values.encodeOver(wanted.get(key), Slice.of(storedValue)));
+                added.remove(key);
             }
         });
-        pairs.putAll(added);
+        added.forEach((key, item) -> pairs.put(keys.encodeNullable(key), values.encodeNullable(item)));
         return Values.ofPairs(Tag.MAP, pairs);
     }
 }

@@ -1,5 +1,10 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.values.Json;
+import java.util.List;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.values.Tag;
 import dev.hawser.MappingException;
 import dev.hawser.Update;
 import dev.hawser.client.raw.ShareReader;
@@ -32,8 +37,6 @@ public final class ObjectMapper<T> {
     /** Sending this much more costs less than a merge. */
     private static final int FEW_BYTES = 32;
 
-    private static final int USUAL_PATCH_BYTES = 256;
-
     private static final ClassValue<ObjectMapper<?>> BY_CLASS = new ClassValue<>() {
         @Override
         protected ObjectMapper<?> computeValue(Class<?> type) {
@@ -43,13 +46,10 @@ public final class ObjectMapper<T> {
 
     private final Class<T> type;
     private final Codec codec;
-    private final boolean hasEvolvingFields;
 
     private ObjectMapper(Class<T> type) {
         this.type = type;
         codec = Codecs.of(type);
-        hasEvolvingFields = codec instanceof RecordCodec record
-                && record.components().stream().anyMatch(field -> field.codec().evolves());
     }
 
     /**
@@ -69,54 +69,60 @@ public final class ObjectMapper<T> {
     public byte[] encode(T value) {
         requireValue(value);
         return requireSize(
-                codec instanceof RecordCodec record
-                        ? record.encodeFields(value, new ByteWriter())
+                codec instanceof FieldsCodec fields
+                        ? fields.recordFor(value).encodeFields(value, null, new ByteWriter())
                         : Fields.of(PLAIN_FIELD, codec.encode(value)));
     }
 
-    @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
-    public T decode(byte[] object) {
+    /**
+     * Decodes the object that a share has under a key.
+     *
+     * @throws MappingException which names the key, if the object does not fit the class
+     */
+    public T decode(String share, Key key, byte[] object) {
         try {
-            if (codec instanceof RecordCodec record) {
-                return (T) record.decodeFields(new ByteReader(object));
-            }
-            Slice stored = Fields.find(object, PLAIN_FIELD);
-            Object value = stored == null ? null : codec.decodeNullable(stored);
-            if (value == null) {
-                throw new MalformedException("it is a record, or a constant that this version lacks");
-            }
-            return (T) value;
+            return decode(object);
+        } catch (MappingException e) {
+            throw new MappingException(
+                    "Cannot read " + describe(share, key) + " as " + type.getSimpleName() + ". " + e.getMessage(),
+                    e.getCause() == null ? e : e.getCause());
+        }
+    }
+
+    @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
+    T decode(byte[] object) {
+        try {
+            return (T) (codec instanceof FieldsCodec fields ? decodeRecord(fields, object) : decodePlain(object));
         } catch (MalformedException e) {
-            throw new MappingException("A stored object is no " + type.getName() + ": " + e.getMessage() + ".", e);
+            throw new MappingException("The stored value does not fit: " + e.getMessage() + ".", e);
         }
     }
 
     public @Nullable T get(ShareReader share, Key key) {
         byte[] object = share.get(key);
-        return object == null ? null : decode(object);
+        return object == null ? null : decode(share.base().name(), key, object);
     }
 
-    /** Writes the value so that whatever a newer version of its class has stored there survives. */
+    /** Writes a value by the rule of {@link dev.hawser.SharedMap#put}. */
     public void put(ShareWriter share, Key key, T value) {
         requireValue(value);
-        boolean read = share.hasRead(key);
-        byte[] stored = read || hasEvolvingFields ? share.peek(key) : null;
-        boolean knownAbsent = read && stored == null;
-        if (codec instanceof RecordCodec record && !knownAbsent) {
-            patch(share, key, record, value, stored == null ? Fields.NONE : stored, read);
-            return;
+        if (codec instanceof FieldsCodec fields && Origins.of(value) == null) {
+            edit(share, key, fields, value);
+        } else if (!(codec instanceof EnumCodec && standsForStored(share, key, value))) {
+            overwrite(share, key, value);
         }
-        byte[] object = encode(value);
-        // A plain value that is written back as it was read may stand for an enum constant that this version lacks.
-        if (stored == null || !Arrays.equals(rewrite(stored), object)) {
-            share.write(new Change.Put(key, object));
-        }
+    }
+
+    /** Writes a value so that nothing of the stored object is left. */
+    public void overwrite(ShareWriter share, Key key, T value) {
+        writeWhole(share, key, encode(value));
     }
 
     /** Writes an {@link Update}. */
     public void update(ShareWriter share, Key key, Update update) {
-        byte[] expected = fieldsOf(update.guards());
-        byte[] patch = requireSize(fieldsOf(update.values()));
+        // Expecting no plain value keeps the fields from being merged into one.
+        byte[] expected = fieldsOf(update.guards(), withoutPlainValue());
+        byte[] patch = requireSize(fieldsOf(update.values(), new ByteWriter()));
         Guard guard = new Guard.Matches(key, expected);
         if (share.writesTo(key).isEmpty()) {
             share.guard(guard);
@@ -126,57 +132,165 @@ public final class ObjectMapper<T> {
             share.guard(new Guard.Presence(key, true));
             share.guard(new Guard.Presence(key, false));
         }
+        requireRelated(share, key, (RecordCodec) codec, share.peek(key));
         share.write(new Write.PatchIfPresent(key, patch));
     }
 
-    /** Sends the fields that differ from the stored ones if those have been read, and otherwise all that the class has. */
-    private void patch(ShareWriter share, Key key, RecordCodec record, T value, byte[] stored, boolean read) {
-        ByteWriter patch = new ByteWriter(Math.min(stored.length + FEW_BYTES, USUAL_PATCH_BYTES));
-        FieldCursor storedFields = new FieldCursor(new ByteReader(stored));
-        for (Component component : record.components()) {
-            Slice storedField = storedFields.advanceTo(component.storedName());
-            byte[] fresh = record.encode(component, value);
-            byte[] field = fresh;
-            if (storedField != null && component.codec().evolves() && Values.compare(storedField, fresh) != 0) {
-                field = component.codec().overwrite(Values.copy(storedField), fresh);
-                if (!read && !Arrays.equals(field, fresh)) {
-                    // Part of the stored value is written back, which is only right if it is still there at commit.
-                    share.dependOn(key);
-                }
-            }
-            boolean omitted = component.omits(field);
-            boolean unchanged = storedField == null ? omitted : Values.compare(storedField, field) == 0;
-            if (!(read && unchanged)) {
-                patch.writeBytes(component.storedName()).writeBytes(omitted ? REMOVED : field);
-            }
+    private Object decodeRecord(FieldsCodec fields, byte[] object) {
+        if (isPlain(object)) {
+            throw new MappingException("It holds a plain value, not a record.");
         }
-        if (read && patch.size() == 0) {
+        if (fields instanceof RecordCodec record
+                && object.length > 0
+                && !record.hasAnyOf(Slice.of(object))
+                && record.components().stream().anyMatch(Component::isAlwaysStored)) {
+            throw new MappingException(unrelated(record, object));
+        }
+        return fields.decodeFields(Slice.of(object));
+    }
+
+    private Object decodePlain(byte[] object) {
+        Slice stored = Fields.find(object, PLAIN_FIELD);
+        if (stored == null) {
+            throw new MappingException("It holds a record, with the fields " + namesIn(object) + ".");
+        }
+        Object value = codec.decodeNullable(stored);
+        if (value == null) {
+            throw new MappingException("It holds " + Json.ofObject(object) + ", which this version does not know.");
+        }
+        return value;
+    }
+
+    /** An enum's stand-in that is written back where it was read must not replace the constant that it stands for. */
+    private boolean standsForStored(ShareWriter share, Key key, T value) {
+        byte[] object = share.hasRead(key) ? share.peek(key) : null;
+        Slice stored = object == null ? null : Fields.find(object, PLAIN_FIELD);
+        return stored != null && Values.compare(stored, codec.encodeOver(value, stored)) == 0;
+    }
+
+    /** Sets the fields that the record has, and keeps whatever is hidden from it. */
+    private void edit(ShareWriter share, Key key, FieldsCodec fields, T value) {
+        RecordCodec record = fields.recordFor(value);
+        byte[] stored = share.peek(key);
+        if (!record.equals(fields)) {
+            // Whether this is an edit depends on which of the choice of records is stored, so that must not change.
+            share.dependOn(key);
+        } else {
+            requireRelated(share, key, record, stored);
+        }
+        boolean edits = stored != null && !isPlain(stored) && record.equals(fields.recordIn(Slice.of(stored)));
+        Slice edited = Slice.of(stored != null && edits ? stored : Fields.NONE);
+        if (share.hasRead(key)) {
+            writeWhole(share, key, requireSize(record.encodeFields(value, edited, new ByteWriter())));
             return;
         }
-        byte[] fields = requireSize(patch.toArray());
-        // What was read is still there at commit, so the result is known.
-        // As a put it spares every replica and every copy the merge, and the look at the old object.
-        boolean nearlyWhole = read && stored.length <= fields.length + FEW_BYTES;
-        share.write(
-                nearlyWhole
-                        ? new Change.Put(key, requireSize(Fields.merge(stored, fields)))
-                        : new Change.Patch(key, fields));
+        // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.
+        ByteWriter patch = withoutPlainValue();
+        FieldCursor storedFields = new FieldCursor(edited);
+        for (Component component : record.components()) {
+            Object fresh = record.valueOf(component, value);
+            byte[] alone = component.codec().encodeNullable(fresh);
+            Slice old = storedFields.advanceTo(component.storedName());
+            byte[] field = old == null || component.codec() instanceof ScalarCodec ? alone : component.codec().encodeOver(fresh, old);
+            if (!Arrays.equals(field, alone)) {
+                // Part of the stored value is written back, which is only right if it is still there at commit.
+                share.dependOn(key);
+            }
+            patch.writeBytes(component.storedName()).writeBytes(component.omits(field) ? REMOVED : field);
+        }
+        share.write(new Change.Patch(key, requireSize(patch.toArray())));
     }
 
-    private byte[] rewrite(byte[] object) {
-        try {
-            return encode(decode(object));
-        } catch (MappingException ofAnotherType) {
-            return object;
+    /** If the key has been read, its object is still there at commit, and only the difference needs to be sent. */
+    private static void writeWhole(ShareWriter share, Key key, byte[] object) {
+        byte[] stored = share.hasRead(key) ? share.peek(key) : null;
+        if (stored == null) {
+            share.write(new Change.Put(key, object));
+        } else if (!Arrays.equals(stored, object)) {
+            byte[] patch = isPlain(object) ? object : FieldCursor.difference(stored, object);
+            // A put spares every replica and every copy the merge, and the look at the old object.
+            boolean nearlyWhole = object.length <= patch.length + FEW_BYTES;
+            share.write(nearlyWhole ? new Change.Put(key, object) : new Change.Patch(key, patch));
         }
     }
 
-    private byte[] fieldsOf(Map<String, @Nullable Object> values) {
+    /**
+     * Refuses to merge a record into an object of another type. No class is stored, since records may be renamed, so the
+     * evidence is in the fields.
+     */
+    private void requireRelated(ShareWriter share, Key key, RecordCodec record, byte @Nullable [] stored) {
+        if (stored == null || isPlain(stored) || !record.lacksAnyOf(Slice.of(stored))) {
+            return;
+        }
+        try {
+            record.requireFit(Slice.of(stored));
+            if (!record.hasAnyOf(Slice.of(stored)) && !mayAllBeNull(share, key, record)) {
+                throw new MappingException(unrelated(record, stored));
+            }
+        } catch (MappingException e) {
+            throw new MappingException(
+                    "Cannot merge a " + type.getSimpleName() + " into " + describe(share.base().name(), key) + ". "
+                            + e.getMessage() + " To replace the object, use overwrite.",
+                    e);
+        }
+    }
+
+    /**
+     * Null fields are not stored, so another version of the record can have written an object with none of these fields.
+     * That is believed if all are declared nullable, or if some other object of the collection has one of them.
+     */
+    private static boolean mayAllBeNull(ShareWriter share, Key key, RecordCodec record) {
+        if (record.components().stream().allMatch(component -> component.property().nullable())) {
+            return true;
+        }
+        CollectionKey collection = CollectionKey.owning(key);
+        if (collection == null || record.components().stream().anyMatch(Component::isAlwaysStored)) {
+            return false;
+        }
+        for (PageCursor others = share.base().pages().scan(collection.entries()); others.next(); ) {
+            if (record.hasAnyOf(Slice.of(others.value()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private String unrelated(RecordCodec record, byte[] object) {
+        return "It holds another type, with the fields " + namesIn(object) + ", and " + type.getSimpleName()
+                + " has " + record.components().stream().map(Component::name).toList() + ".";
+    }
+
+    private static List<String> namesIn(byte[] object) {
+        return Values.toPairs(Tag.RECORD, Slice.of(Tag.RECORD.with(object))).keySet().stream()
+                .map(name -> Values.text(Slice.of(name)))
+                .toList();
+    }
+
+    private static String describe(String share, Key key) {
+        return share + ":" + CollectionKey.describe(key);
+    }
+
+    /** The empty name sorts first, so the object then starts with its length. */
+    private static boolean isPlain(byte[] object) {
+        if (object.length == 0 || object[0] != 0) {
+            return false;
+        }
+        ByteReader fields = new ByteReader(object);
+        fields.readSlice();
+        fields.readSlice();
+        return !fields.hasMore();
+    }
+
+    /** Starts a patch that removes any plain value, or the fields of a guard that expects none. */
+    private static ByteWriter withoutPlainValue() {
+        return new ByteWriter().writeString(PLAIN_FIELD).writeBytes(REMOVED);
+    }
+
+    private byte[] fieldsOf(Map<String, @Nullable Object> values, ByteWriter fields) {
         if (!(codec instanceof RecordCodec record)) {
             throw new MappingException("Only a record has fields to update. Put the whole " + type.getName() + ".");
         }
         Set<String> unmatched = new TreeSet<>(values.keySet());
-        ByteWriter fields = new ByteWriter();
         for (Component component : record.components()) {
             if (unmatched.remove(component.name())) {
                 byte[] value = encodeField(component, values.get(component.name()));

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.Optional;
 
@@ -21,12 +22,12 @@ record OptionalCodec(Codec content) implements Codec {
     }
 
     @Override
-    public boolean evolves() {
-        return content.evolves();
+    public boolean hides(Slice stored) {
+        return content.hides(stored);
     }
 
     @Override
-    public byte[] overwrite(byte[] stored, byte[] fresh) {
-        return content.overwrite(stored, fresh);
+    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
+        return content.encodeKeeping(value == null ? null : ((Optional<?>) value).orElse(null), stored);
     }
 }

@@ -1,63 +1,40 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.MappingException;
-import dev.hawser.client.values.Tag;
-import dev.hawser.client.values.Values;
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.MalformedException;
-import dev.hawser.kernel.bytes.Slice;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.NavigableMap;
 import java.util.function.BiFunction;
+import dev.hawser.kernel.bytes.ByteWriter;
+import java.util.Comparator;
+import dev.hawser.kernel.objects.Fields;
+import java.util.List;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.MappingException;
 import org.jspecify.annotations.Nullable;
-
+import dev.hawser.kernel.bytes.Slice;
+import java.lang.reflect.Type;
+import dev.hawser.client.values.Values;
 /** Stores a record's components by name, in the order of the names' bytes, so that versions can differ in them. */
-final class RecordCodec implements Codec {
+final class RecordCodec implements FieldsCodec {
     private final Class<?> type;
-    private final MethodHandle constructor;
+    private final Shape shape;
     private final List<Component> components = new ArrayList<>();
-    private final MethodHandles.Lookup lookup;
 
     /** Makes a codec that {@link #mapComponents} must complete. They are two steps because a record may hold its own type. */
-    RecordCodec(Class<?> type) {
+    RecordCodec(Class<?> type, Shape shape) {
         this.type = type;
-        Class<?>[] parameters = Arrays.stream(type.getRecordComponents())
-                .map(RecordComponent::getType)
-                .toArray(Class<?>[]::new);
-        try {
-            lookup = lookupFor(type);
-            constructor = lookup.findConstructor(type, MethodType.methodType(void.class, parameters))
-                    .asType(MethodType.genericMethodType(parameters.length))
-                    .asSpreader(Object[].class, parameters.length);
-        } catch (ReflectiveOperationException e) {
-            throw inaccessible(e);
-        }
+        this.shape = shape;
     }
 
     /** Finds each component's codec, given its type and a description of its place. */
     void mapComponents(BiFunction<Type, String, Codec> codecs) {
-        for (RecordComponent component : type.getRecordComponents()) {
-            String name = component.getName();
-            MethodHandle accessor;
-            try {
-                accessor = lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1));
-            } catch (IllegalAccessException e) {
-                throw inaccessible(e);
-            }
-            Codec codec = codecs.apply(component.getGenericType(), type.getSimpleName() + "." + name);
-            components.add(
-                    new Component(name, name.getBytes(StandardCharsets.UTF_8), components.size(), accessor, codec));
+        int position = 0;
+        for (Shape.Property property : shape.properties()) {
+            add(new Component(property, position++, codecs.apply(property.type(), describe(property.name()))));
         }
+    }
+
+    void add(Component component) {
+        components.add(component);
         components.sort(Comparator.comparing(Component::storedName, Arrays::compareUnsigned));
     }
 
@@ -66,73 +43,103 @@ final class RecordCodec implements Codec {
         return components;
     }
 
-    /** Encodes one component of a record. */
-    byte[] encode(Component component, Object record) {
-        Object value;
-        try {
-            value = (Object) component.accessor().invokeExact(record);
-        } catch (RuntimeException | Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new MappingException("The accessor of " + describe(component) + " threw " + e, e);
-        }
-        return component.codec().encodeNullable(value);
+    @Override
+    public RecordCodec recordFor(Object value) {
+        var unused = type.cast(value);
+        return this;
     }
 
     @Override
-    public byte[] encode(Object record) {
-        return encodeFields(type.cast(record), Tag.RECORD.start(16 * components.size()));
+    public RecordCodec recordIn(Slice fields) {
+        return this;
     }
 
-    /** Adds pairs of name and value to the output, and returns all of it. */
-    byte[] encodeFields(Object record, ByteWriter out) {
+    /**
+     * Adds pairs of name and value to the output, and returns all of it. A record that was read brings its own hidden
+     * parts. One that the application built gets those of the fields that it edits, if it edits any.
+     */
+    byte[] encodeFields(Object record, @Nullable Slice edited, ByteWriter out) {
+        byte[] origin = Origins.of(record);
+        Slice kept = origin == null && edited != null ? edited : Slice.of(origin == null ? Fields.NONE : origin);
+        FieldCursor cursor = new FieldCursor(kept);
         for (Component component : components) {
-            byte[] value = encode(component, record);
+            cursor.copyUntil(component.storedName(), out);
+            byte[] value = component.codec().encodeOver(valueOf(component, record), cursor.advanceTo(component.storedName()));
             if (!component.omits(value)) {
                 out.writeBytes(component.storedName()).writeBytes(value);
             }
         }
+        cursor.copyUntil(null, out);
         return out.toArray();
     }
 
     @Override
-    public Object decode(Slice value) {
-        return decodeFields(Tag.RECORD.payload(value).reader());
+    public Object decodeFields(Slice fields) {
+        @Nullable Object[] arguments = new Object[shape.properties().size()];
+        FieldCursor cursor = new FieldCursor(fields);
+        boolean hides = false;
+        for (Component component : components) {
+            Slice value = cursor.advanceTo(component.storedName());
+            if (component.position() >= 0) {
+                arguments[component.position()] = value == null ? component.whenMissing() : decode(component, value);
+                hides = hides || (value != null && component.codec().hides(value));
+            }
+        }
+        Object record = construct(arguments);
+        Origins.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : Fields.NONE);
+        return record;
     }
 
-    /** Builds a record from pairs of name and value. */
-    Object decodeFields(ByteReader fields) {
-        @Nullable Object[] arguments = new Object[components.size()];
+    /** Does for pairs of name and value what {@link #hides} does for a value. */
+    boolean hidesIn(Slice fields) {
         FieldCursor cursor = new FieldCursor(fields);
         for (Component component : components) {
             Slice value = cursor.advanceTo(component.storedName());
-            arguments[component.position()] =
-                    value == null ? component.codec().whenMissing() : decode(component, value);
-        }
-        return construct(arguments);
-    }
-
-    @Override
-    public boolean evolves() {
-        return true;
-    }
-
-    @Override
-    public byte[] restoreUnknown(byte[] stored, byte[] fresh) {
-        NavigableMap<byte[], byte[]> fields = Values.toPairs(Tag.RECORD, Slice.of(stored));
-        NavigableMap<byte[], byte[]> freshFields = Values.toPairs(Tag.RECORD, Slice.of(fresh));
-        for (Component component : components) {
-            byte[] name = component.storedName();
-            byte[] value = component
-                    .codec()
-                    .overwrite(fields.getOrDefault(name, Values.NULL), freshFields.getOrDefault(name, Values.NULL));
-            if (component.omits(value)) {
-                fields.remove(name);
-            } else {
-                fields.put(name, value);
+            if (value != null && component.codec().hides(value)) {
+                return true;
             }
         }
-        return Values.ofPairs(Tag.RECORD, fields);
+        return cursor.hasOthers();
+    }
+
+    /** Returns whether some stored field is no component. */
+    boolean lacksAnyOf(Slice fields) {
+        FieldCursor cursor = new FieldCursor(fields);
+        components.forEach(component -> cursor.advanceTo(component.storedName()));
+        return cursor.hasOthers();
+    }
+
+    /** Returns whether some stored field is a component. */
+    boolean hasAnyOf(Slice fields) {
+        FieldCursor cursor = new FieldCursor(fields);
+        for (Component component : components) {
+            if (cursor.advanceTo(component.storedName()) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Throws if a stored field has the name of a component, and a value of another type. */
+    void requireFit(Slice fields) {
+        FieldCursor cursor = new FieldCursor(fields);
+        for (Component component : components) {
+            Slice value = cursor.advanceTo(component.storedName());
+            if (value != null) {
+                decode(component, value);
+            }
+        }
+    }
+
+    @Nullable
+    Object valueOf(Component component, Object record) {
+        try {
+            return (Object) component.property().accessor().invokeExact(record);
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new MappingException("The accessor of " + describe(component.name()) + " threw " + e, e);
+        }
     }
 
     private @Nullable Object decode(Component component, Slice value) {
@@ -140,7 +147,7 @@ final class RecordCodec implements Codec {
             return component.codec().decodeNullable(value);
         } catch (MalformedException e) {
             throw new MappingException(
-                    "The stored value of " + describe(component) + " does not fit its type: " + e.getMessage()
+                    "The stored value of " + describe(component.name()) + " does not fit its type: " + e.getMessage()
                             + ". To change a field's type, give the field a new name.",
                     e);
         }
@@ -148,35 +155,18 @@ final class RecordCodec implements Codec {
 
     private Object construct(@Nullable Object[] arguments) {
         try {
-            return (Object) constructor.invokeExact(arguments);
+            return shape.builder().build(arguments);
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {
             throw new MappingException(
-                    "The constructor of " + type.getName() + " rejected a stored object with " + e
-                            + ". If a field is new, have the constructor replace null with a default.",
+                    "The constructor of " + type.getName() + " rejected the stored values with " + e
+                            + ". If a field is new, give it a default.",
                     e);
         }
     }
 
-    private String describe(Component component) {
-        return type.getSimpleName() + "." + component.name();
-    }
-
-    private MappingException inaccessible(ReflectiveOperationException cause) {
-        return new MappingException(
-                "Cannot reach the record " + type.getName() + ". Add 'opens " + type.getPackageName()
-                        + " to dev.hawser;' to the module-info.java of "
-                        + type.getModule().getName() + ".",
-                cause);
-    }
-
-    /** A public record in an exported package needs no opening. */
-    private static MethodHandles.Lookup lookupFor(Class<?> type) throws IllegalAccessException {
-        Module library = RecordCodec.class.getModule();
-        library.addReads(type.getModule());
-        return type.getModule().isOpen(type.getPackageName(), library)
-                ? MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                : MethodHandles.lookup();
+    private String describe(String component) {
+        return type.getSimpleName() + "." + component;
     }
 }

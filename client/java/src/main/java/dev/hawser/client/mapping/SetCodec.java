@@ -1,5 +1,8 @@
 package dev.hawser.client.mapping;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
@@ -27,38 +30,44 @@ record SetCodec(Codec element) implements ContainerCodec {
                 items.add(element.decodeNullable(part));
             }
         }
-        return Collections.unmodifiableSet(items);
+        return ReadOnly.set(items);
     }
 
     @Override
     public Object whenMissing() {
-        return Set.of();
+        return ReadOnly.set(Set.of());
     }
 
     @Override
-    public boolean evolves() {
-        return element.evolves();
+    public boolean hides(Slice stored) {
+        return !(element instanceof ScalarCodec)
+                && Tag.SET.marks(stored)
+                && Values.toParts(Tag.SET, stored).stream().anyMatch(element::hides);
     }
 
     /** An element that is still there keeps its stored form, and so does one that the application never saw. */
     @Override
-    public byte[] restoreUnknown(byte[] stored, byte[] fresh) {
-        Set<byte[]> wanted = sorted(Values.copyParts(Tag.SET, fresh));
-        Set<byte[]> added = sorted(wanted);
-        Set<byte[]> parts = sorted(List.of());
-        for (byte[] item : Values.copyParts(Tag.SET, stored)) {
-            if (!element.knows(Slice.of(item))) {
-                parts.add(item);
+    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
+        if (value == null) {
+            return Values.NULL;
+        }
+        Set<@Nullable Object> wanted = new HashSet<>((Set<?>) value);
+        Set<@Nullable Object> added = new HashSet<>(wanted);
+        List<byte[]> parts = new ArrayList<>();
+        for (Slice part : Values.toParts(Tag.SET, stored)) {
+            if (!element.knows(part)) {
+                parts.add(Values.copy(part));
                 continue;
             }
-            byte[] rewritten = element.rewrite(item);
-            if (wanted.contains(rewritten)) {
-                parts.add(item);
-                added.remove(rewritten);
+            // Several stored elements are read as one if they differ only in hidden parts. All of them stay.
+            Object item = element.decodeNullable(part);
+            if (wanted.contains(item)) {
+                parts.add(Values.copy(part));
+                added.remove(item);
             }
         }
-        parts.addAll(added);
-        return Values.ofParts(Tag.SET, parts);
+        parts.addAll(element.encodeEach(added));
+        return Values.ofParts(Tag.SET, sorted(parts));
     }
 
     private static Set<byte[]> sorted(Collection<byte[]> parts) {

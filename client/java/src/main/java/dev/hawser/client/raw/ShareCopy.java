@@ -67,6 +67,11 @@ public final class ShareCopy implements ShareReader {
     }
 
     @Override
+    public ShareCopy base() {
+        return this;
+    }
+
+    @Override
     public Pages pages() {
         return objects.pages();
     }

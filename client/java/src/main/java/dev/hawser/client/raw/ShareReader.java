@@ -18,6 +18,9 @@ public interface ShareReader {
     /** Counts the span as read, for a caller that learns about it from {@link #pages}. */
     void dependOn(Span span);
 
+    /** Returns the copy that is read, without any writes of a transaction. */
+    ShareCopy base();
+
     /** Returns all objects, without counting any as read or checking for doubts. */
     Pages pages();
 }

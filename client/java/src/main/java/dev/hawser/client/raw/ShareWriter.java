@@ -104,7 +104,7 @@ public final class ShareWriter implements ShareReader {
         writesUnnamedKeys |= !(write instanceof Change || write instanceof Write.PatchIfPresent);
     }
 
-    /** Returns the copy that this started on. */
+    @Override
     public ShareCopy base() {
         return base;
     }

@@ -1,5 +1,6 @@
 package dev.hawser.client.values;
 
+import java.util.Objects;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -82,8 +83,15 @@ public final class CollectionKey {
         return KeyRange.withPrefix(prefix);
     }
 
+    /** Returns the keys of all collections with this name, of any kind. */
+    public KeyRange namesakes() {
+        Key start = Key.wrap(Arrays.copyOf(prefix.bytes(), prefix.length() - 1));
+        return new KeyRange(start, start.plus(new byte[] {' '}));
+    }
+
     /** Returns the key under which an entry of a map, an element of a set, or the value of a list's element is stored. */
     public Key keyOf(Object key) {
+        Objects.requireNonNull(key, () -> "A key in '" + name + "' cannot be null.");
         Key stored = entryPrefix().plus(kind.keyType().encode(key));
         if (stored.length() > Key.MAX_BYTES) {
             throw new IllegalArgumentException("A key in '" + name + "' takes " + stored.length()

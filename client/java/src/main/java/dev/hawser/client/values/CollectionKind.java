@@ -1,5 +1,7 @@
 package dev.hawser.client.values;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a collection is. The code ends its name in every key, so it is below the first printable character. */
@@ -40,6 +42,20 @@ public enum CollectionKind {
 
     public KeyType keyType() {
         return keyType;
+    }
+
+    /** Returns the kinds that differ from this one only in the type of their keys. */
+    public List<CollectionKind> withOtherKeys() {
+        if (!isSet() && this != mapOf(keyType)) {
+            return List.of();
+        }
+        List<CollectionKind> others = new ArrayList<>();
+        for (KeyType other : KeyType.values()) {
+            if (other != keyType) {
+                others.add(isSet() ? setOf(other) : mapOf(other));
+            }
+        }
+        return others;
     }
 
     public boolean isSet() {

@@ -1,0 +1,81 @@
+package dev.hawser.client.mapping;
+
+import java.util.ArrayList;
+import java.util.List;
+import dev.hawser.MappingException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.lang.reflect.RecordComponent;
+import java.util.stream.Stream;
+import java.lang.reflect.Type;
+/**
+ * The properties of a class and the way to build one, whichever language declared it.
+ *
+ * @param properties in the order of the constructor's parameters
+ */
+record Shape(List<Property> properties, Builder builder) {
+    /** Stands among a builder's arguments for a property that is to get its default. */
+    static final Object DEFAULT = new Object();
+
+    /**
+     * One parameter of the constructor.
+     *
+     * @param accessor a handle from object to object
+     * @param nullable whether its declaration says that it may be null or empty
+     * @param hasDefault whether the builder takes {@link #DEFAULT} for it
+     */
+    record Property(String name, Type type, MethodHandle accessor, boolean nullable, boolean hasDefault) {}
+
+    interface Builder {
+        Object build(@Nullable Object[] arguments) throws Throwable;
+    }
+
+    /** Returns the shape of a record, or null for any other class. */
+    static @Nullable Shape of(Class<?> type) {
+        try {
+            return type.isRecord() ? ofRecord(type) : null;
+        } catch (ReflectiveOperationException e) {
+            throw new MappingException(
+                    "Cannot reach the record " + type.getName() + ". Add 'opens " + type.getPackageName()
+                            + " to dev.hawser;' to the module-info.java of " + type.getModule().getName() + ".",
+                    e);
+        }
+    }
+
+    /** A public record in an exported package needs no opening. */
+    static MethodHandles.Lookup lookupFor(Class<?> type) throws IllegalAccessException {
+        Module library = Shape.class.getModule();
+        library.addReads(type.getModule());
+        return type.getModule().isOpen(type.getPackageName(), library)
+                ? MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                : MethodHandles.lookup();
+    }
+
+    static Builder calling(MethodHandle constructor) {
+        int count = constructor.type().parameterCount();
+        MethodHandle spread = constructor.asType(MethodType.genericMethodType(count)).asSpreader(Object[].class, count);
+        return arguments -> (Object) spread.invokeExact(arguments);
+    }
+
+    private static Shape ofRecord(Class<?> type) throws ReflectiveOperationException {
+        MethodHandles.Lookup lookup = lookupFor(type);
+        List<Property> properties = new ArrayList<>();
+        List<Class<?>> parameters = new ArrayList<>();
+        for (RecordComponent component : type.getRecordComponents()) {
+            MethodHandle accessor = lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1));
+            properties.add(new Property(component.getName(), component.getGenericType(), accessor, isNullable(component), false));
+            parameters.add(component.getType());
+        }
+        return new Shape(properties, calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))));
+    }
+
+    private static boolean isNullable(RecordComponent component) {
+        return component.getType() == Optional.class
+                || Stream.of(component.getAnnotatedType(), component.getAccessor())
+                        .flatMap(annotated -> Stream.of(annotated.getAnnotations()))
+                        .anyMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+    }
+}

@@ -1,0 +1,162 @@
+package dev.hawser.testkit.objects;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.hawser.AbortReason;
+import java.util.function.Consumer;
+import dev.hawser.Index;
+import java.util.List;
+import java.util.Map;
+import dev.hawser.MappingException;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.hawser.SharedMap;
+import dev.hawser.SharedQueue;
+import org.junit.jupiter.api.Test;
+import dev.hawser.Transaction;
+import dev.hawser.Update;
+/** What does not fit its type gives an error that names the key and the cause, and harms nothing else. */
+class WrongTypesTest extends TwoProcesses {
+    record Box(String number, int weight) {
+        Box {
+            if (weight < 0) {
+                throw new IllegalArgumentException("a weight is negative");
+            }
+        }
+    }
+
+    @Test
+    void anUnreadableObjectIsNamedAndLeftOutOfAnIndexUntilItIsRepaired() throws Exception {
+        stock();
+        Index<String, String, Box> byNumber = boxes().index(Box::number);
+        us.run(tx -> boxes().update(tx, "a", Update.set("weight", -1)));
+
+        assertThat(byNumber.find(us.snapshot(), "Y")).containsOnlyKeys("b");
+        assertThat(byNumber.unreadable(us.snapshot())).containsOnlyKeys("a");
+        assertFails(tx -> boxes().get(tx, "a"), yard.name() + ":boxes/a", "a weight is negative");
+        assertFails(tx -> boxes().values(tx), "boxes/a", "a weight is negative");
+
+        us.run(tx -> boxes().put(tx, "a", new Box("X", 3)));
+        assertThat(byNumber.find(us.snapshot(), "X")).containsOnlyKeys("a");
+        assertThat(byNumber.unreadable(us.snapshot())).isEmpty();
+    }
+
+    @Test
+    void anEntryForWhichTheIndexsFunctionThrowsIsLeftOutToo() throws Exception {
+        stock();
+        Index<Integer, String, Box> index = boxes().index(box -> 10 / (box.weight() - 1));
+
+        assertThat(index.find(us.snapshot(), 10)).containsOnlyKeys("b");
+        assertThat(index.unreadable(us.snapshot()).get("a")).hasMessageContainingAll("boxes/a", "by zero");
+    }
+
+    @Test
+    void anUnreadableHeadOfAQueueCanBeDiscarded() throws Exception {
+        SharedQueue<Box> gate = yard.queue("gate", Box.class);
+        us.run(tx -> {
+            yard.queue("gate", String.class).append(tx, "no box");
+            gate.append(tx, new Box("X", 1));
+        });
+
+        assertFails(gate::poll, "gate/", "plain value");
+        us.run(gate::discard);
+        assertThat(gate.peek(us.snapshot())).isEqualTo(new Box("X", 1));
+    }
+
+    @Test
+    void theWrongTypeOfKeyIsAnErrorEvenIfTheMapWasFirstUsedWhileEmpty() throws Exception {
+        SharedMap<Long, Box> wrong = yard.map("boxes", Long.class, Box.class);
+        assertThat(wrong.get(us.snapshot(), 1L)).isNull();
+        stock();
+        us.run(tx -> yard.set("seen", Long.class).add(tx, 7L));
+
+        assertFails(tx -> wrong.get(tx, 1L), "INTEGER keys", "STRING keys", "boxes/a");
+        assertFails(tx -> wrong.put(tx, 1L, new Box("Z", 1)), "boxes/a");
+        assertFails(wrong::size, "boxes/a");
+        assertFails(tx -> yard.set("seen", String.class).elements(tx), "seen/7");
+    }
+
+    @Test
+    void anUnrelatedRecordIsNeitherReadNorMergedButMayOverwrite() throws Exception {
+        record Ship(String name, int bays) {}
+        record Customer(String name, String email) {}
+        record Invoice(long number, String payer) {}
+        stock();
+        SharedMap<String, Ship> ships = yard.map("boxes", Ship.class);
+
+        assertFails(tx -> ships.get(tx, "a"), "boxes/a", "[number, weight]", "[bays, name]");
+        assertFails(tx -> ships.put(tx, "a", new Ship("Ada", 9)), "boxes/a", "another type", "overwrite");
+        assertFails(tx -> ships.update(tx, "a", Update.set("bays", 9)), "boxes/a", "another type");
+        assertFails(tx -> yard.map("boxes", Customer.class).put(tx, "a", new Customer("A", "a@b")), "another type");
+        assertFails(tx -> yard.map("boxes", Invoice.class).put(tx, "a", new Invoice(1, "A")), "Invoice.number");
+        assertFails(tx -> yard.map("boxes", String.class).get(tx, "a"), "boxes/a", "a record");
+
+        us.run(tx -> ships.overwrite(tx, "a", new Ship("Ada", 9)));
+        assertThat(ships.get(us.snapshot(), "a")).isEqualTo(new Ship("Ada", 9));
+    }
+
+    @Test
+    void anObjectWhoseKnownFieldsAreAllNullIsNotTakenForAnotherType() throws Exception {
+        record Newer(@Nullable String box, boolean reserved) {}
+        record Declared(@Nullable String box) {}
+        record Undeclared(String box) {}
+        SharedMap<String, Newer> slots = yard.map("slots", Newer.class);
+        us.run(tx -> List.of("a", "b").forEach(key -> slots.put(tx, key, new Newer(null, true))));
+
+        us.run(tx -> yard.map("slots", Declared.class).put(tx, "a", new Declared("X")));
+        us.run(tx -> yard.map("slots", Undeclared.class).put(tx, "b", new Undeclared("Y")));
+
+        assertThat(slots.values(us.snapshot())).containsExactly(new Newer("X", true), new Newer("Y", true));
+    }
+
+    @Test
+    void aRecordReplacesAPlainValueThatArrivesAfterItsSnapshot() {
+        SharedMap<String, String> texts = yard.map("boxes", String.class);
+        assertNoConflict(tx -> boxes().put(tx, "a", new Box("X", 1)), tx -> texts.put(tx, "a", "empty"));
+
+        assertFails(tx -> texts.get(tx, "a"), "a record");
+    }
+
+    @Test
+    void anUpdateOfAPlainValueIsAborted() throws Exception {
+        us.run(tx -> yard.map("boxes", String.class).put(tx, "a", "empty"));
+        assertAborted(us.runAsync(tx -> boxes().update(tx, "a", Update.set("weight", 1))).join(), AbortReason.GUARD_FAILED);
+    }
+
+    @Test
+    @SuppressWarnings("NullAway")
+    void aNullKeyAndAChangeToWhatWasReadAreExplained() throws Exception {
+        record Route(List<String> ports, Set<String> tags, Map<String, Integer> bays) {}
+        SharedMap<String, Route> routes = yard.map("routes", Route.class);
+        us.run(tx -> routes.put(tx, "a", new Route(List.of("Oslo"), Set.of("cold"), Map.of("fore", 1))));
+        Route route = routes.require(us.snapshot(), "a");
+
+        assertThatThrownBy(() -> routes.get(us.snapshot(), null)).hasMessage("A key in 'routes' cannot be null.");
+        List<Runnable> changes = List.of(
+                () -> route.ports().add("Riga"),
+                () -> route.ports().sort(null),
+                () -> route.ports().clear(),
+                () -> route.tags().remove("cold"),
+                () -> route.bays().merge("fore", 1, Integer::sum),
+                () -> route.bays().remove("fore"),
+                () -> routes.keys(us.snapshot()).add("b"));
+        for (Runnable change : changes) {
+            assertThatThrownBy(change::run).isInstanceOf(UnsupportedOperationException.class).hasMessageContaining("Change a copy");
+        }
+    }
+
+    private SharedMap<String, Box> boxes() {
+        return yard.map("boxes", Box.class);
+    }
+
+    private void stock() throws Exception {
+        us.run(tx -> {
+            boxes().put(tx, "a", new Box("X", 1));
+            boxes().put(tx, "b", new Box("Y", 2));
+        });
+    }
+
+    private void assertFails(Consumer<Transaction> body, String... parts) {
+        assertThatThrownBy(() -> us.run(body)).isInstanceOf(MappingException.class).hasMessageContainingAll(parts);
+    }
+}
