@@ -81,6 +81,19 @@ export class InDoubtError extends HawserError {
   }
 }
 
+/** A stored object or key cannot be read, or a collection holds another type of key than it was opened with. */
+export class MappingError extends HawserError {
+  override name = 'MappingError';
+
+  constructor(
+    readonly share: string,
+    readonly key: string,
+    cause: unknown,
+  ) {
+    super(`Cannot read ${share}:${key}. ${cause instanceof Error ? cause.message : cause}`, { cause });
+  }
+}
+
 const REFUSALS: Record<Problem['code'], RefusalReason> = {
   malformed: 'invalid',
   wrongVersion: 'invalid',

@@ -6,7 +6,7 @@ import { AbortedError, CommittedNotInViewError, OutcomeUnknownError, RefusedErro
 import type { Outcome, Resolution } from './outcomes.js';
 import { Share } from './share.js';
 import type { TransactionOptions } from './transaction/calls.js';
-import type { Transaction } from './transaction/draft.js';
+import { requireOutsideBody, type Transaction } from './transaction/draft.js';
 import type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
 import type { Unsubscribe } from './watch/listeners.js';
 import { LiveQuery } from './watch/live-query.js';
@@ -84,8 +84,13 @@ export class Hawser {
    * written. Any outcome but a commit rejects, with an `AbortedError`, a `RefusedError` or an `OutcomeUnknownError`.
    * A commit that is durable, but not visible here by the deadline, rejects with a `CommittedNotInViewError`.
    */
-  async transact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<T> {
-    const outcome = await this.tryTransact(body, options);
+  transact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<T> {
+    // Not async, so that a nested call throws into the outer body and leaves no rejected promise behind.
+    return this.#valueOf(this.tryTransact(body, options));
+  }
+
+  async #valueOf<T>(pending: Promise<Outcome<T>>): Promise<T> {
+    const outcome = await pending;
     switch (outcome.status) {
       case 'committed':
         if (!outcome.visible) throw new CommittedNotInViewError(outcome);
@@ -101,6 +106,7 @@ export class Hawser {
 
   /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws. */
   tryTransact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<Outcome<T>> {
+    requireOutsideBody();
     return this.#engine.calls.run(body, { ...options, deadlineMs: options.deadlineMs ?? this.#deadlineMs });
   }
 

@@ -12,6 +12,7 @@ export {
   CommittedNotInViewError,
   HawserError,
   InDoubtError,
+  MappingError,
   NoSuchShareError,
   OutcomeUnknownError,
   RefusedError,

@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import { Decimal, follow, Instant, type ReadContext, type Ref, type Transaction, Uuid } from '../src/index.js';
+import { Decimal, follow, Instant, Opaque, type ReadContext, type Ref, type Transaction, Uuid } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -50,6 +50,80 @@ test('a put keeps the fields that it does not name, and removes those that it na
   await hawser.transact((tx) => older.put(tx, 'a', { status: older.require(tx, 'a').status, note: null }));
 
   expect(newer.get(hawser.snapshot(), 'a')).toEqual({ status: 'out', seal: 'S1' });
+});
+
+test('a record replaces a plain value, also one that arrives after its snapshot', async () => {
+  const { hawser, share } = await start('plain');
+  const slots = share.map<unknown>('slots');
+  await hawser.transact((tx) => slots.put(tx, 'a', 'empty'));
+
+  await Promise.all([
+    hawser.transact((tx) => slots.put(tx, 'b', 'empty')),
+    hawser.transact((tx) => ['a', 'b'].forEach((key) => slots.put(tx, key, { box: 'X' }))),
+  ]);
+
+  expect(slots.values(hawser.snapshot())).toEqual([{ box: 'X' }, { box: 'X' }]);
+});
+
+test('a record may have a field with the empty name', async () => {
+  const { hawser, share } = await start('nameless');
+  const counts = share.map<Record<string, number | null>>('counts');
+  const steps: [Record<string, number | null>, object][] = [
+    [
+      { '': 3, a: 1 },
+      { '': 3, a: 1 },
+    ],
+    [{ a: null }, { '': 3 }],
+    [{ '': null, b: 2 }, { b: 2 }],
+  ];
+  for (const [edit, result] of steps) {
+    await hawser.transact((tx) => counts.put(tx, 'k', edit));
+    expect(counts.get(hawser.snapshot(), 'k')).toEqual(result);
+  }
+});
+
+test('a field that is deleted from a record that was read is gone once that is put', async () => {
+  const { hawser, share } = await start('deleting');
+  const boxes = share.map<{ status: string; note?: string }>('boxes');
+  await hawser.transact((tx) => boxes.put(tx, 'a', { status: 'in', note: 'dented' }));
+
+  await hawser.transact((tx) => {
+    const box = boxes.require(tx, 'a');
+    delete box.note;
+    boxes.put(tx, 'a', box);
+  });
+
+  expect(boxes.get(hawser.snapshot(), 'a')).toEqual({ status: 'in' });
+});
+
+test('a nested transaction fails with the outer one, on any connection and even if the error is swallowed', async () => {
+  const { hawser, share } = await start('nested');
+  const other = (await start('nested')).hawser;
+  const count = share.counter('count');
+  const add = (tx: Transaction) => count.add(tx, 1);
+
+  await expect(hawser.transact((tx) => (add(tx), void hawser.transact(add)))).rejects.toThrow('cannot be nested');
+  const swallowing = (tx: Transaction) => {
+    add(tx);
+    expect(() => other.tryTransact(add)).toThrow('cannot be nested');
+  };
+  await expect(hawser.transact(swallowing)).rejects.toThrow(/^Transactions cannot be nested/);
+
+  expect(await hawser.transact((tx) => count.get(tx))).toBe(0);
+});
+
+test('wrong keys and damaged objects give errors that name the key', async () => {
+  const { hawser, share } = await start('errors');
+  const boxes = share.map<unknown>('boxes');
+  const cutShortFloat = new Opaque(Uint8Array.of(4, 1));
+  await hawser.transact((tx) => (boxes.put(tx, 'a', { weight: cutShortFloat }), boxes.put(tx, 'b', 'sound')));
+  const now = hawser.snapshot();
+
+  expect(() => boxes.values(now)).toThrow('Cannot read errors:boxes/a');
+  expect(boxes.get(now, 'b')).toBe('sound');
+  expect(() => share.map('boxes', 'integer').size(now)).toThrow(/boxes\/a.*opened with integer keys, but holds string/);
+  expect(() => boxes.get(now, undefined as never)).toThrow('The key undefined is no string');
+  expect(() => boxes.get(now, '\ud800')).toThrow('not well-formed');
 });
 
 test('maps and sets are in the order of their keys, with the writes of the transaction that reads them', async () => {

@@ -1,10 +1,13 @@
-import { matches } from '../kernel/fields.js';
-import { type Key, type KeyRange, withPrefix } from '../kernel/keys.js';
-import { diff, type Entry } from '../kernel/tree.js';
+import { MappingError } from '../errors.js';
+import { matches, patched } from '../kernel/fields.js';
+import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
+import { diff, type Entry, scan } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
-import { prefixOf } from '../values/collection-keys.js';
-import { decodeObject, encodeObject, encodePatch, holdsPlainValue } from '../values/objects.js';
-import { isRecord } from '../values/values.js';
+import type { ShareWriter } from '../transaction/share-writer.js';
+import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
+import { decodeAt, difference, encodeObject, encodePatch, PLAIN_FIELD, withoutPlainValue } from '../values/objects.js';
+import { isRecord, TYPE_FIELD, wasRead } from '../values/values.js';
+import type { ShareReader } from '../view/share-copy.js';
 import type { Changes, ReadContext } from '../view/snapshot.js';
 
 /** Some fields of a record. Null stands for a field that is not there. */
@@ -20,12 +23,15 @@ export interface Update<V> {
 export abstract class SharedCollection {
   protected readonly prefix: Key;
   protected readonly range: KeyRange;
+  readonly #kind: number;
+  #isKeyTypeChecked = false;
 
   constructor(
     readonly share: string,
     readonly name: string,
     kind: number,
   ) {
+    this.#kind = kind;
     this.prefix = prefixOf(name, kind);
     this.range = withPrefix(this.prefix);
   }
@@ -40,30 +46,56 @@ export abstract class SharedCollection {
     if (copy) yield* diff(before.copies.get(this.share)?.tree, copy.tree, this.range);
   }
 
+  protected reader(context: ReadContext): ShareReader {
+    return this.#checked(context.reader(this.share));
+  }
+
+  protected writer(tx: Transaction): ShareWriter {
+    return this.#checked(tx.writer(this.share));
+  }
+
   protected stored(context: ReadContext, range = this.range, limit?: number): Entry[] {
-    return context.reader(this.share).scan(range, limit);
+    return this.reader(context).scan(range, limit);
+  }
+
+  protected decode<V>({ key, object }: Entry): V {
+    return decodeAt(this.share, key, object);
   }
 
   protected getObject<V>(context: ReadContext, key: Key): V | undefined {
-    const object = context.reader(this.share).get(key);
-    return object && decodeObject<V>(object);
+    const object = this.reader(context).get(key);
+    return object && this.decode<V>({ key, object });
   }
 
-  /** A record is sent as a patch, so that fields which only another version of the program knows survive. */
+  /** Writes a value by the rule of `SharedMap.put`. */
   protected putObject(tx: Transaction, key: Key, value: unknown): void {
-    const writer = tx.writer(this.share);
-    const wasRead = writer.hasRead(key);
+    const isEdit = value instanceof Map || (isRecord(value) && !wasRead(value));
+    if (!isEdit) return this.overwriteObject(tx, key, value);
+    const writer = this.writer(tx);
     const stored = writer.peek(key);
-    if (!isRecord(value) || (wasRead && (!stored || holdsPlainValue(stored)))) {
-      return writer.write({ kind: 'put', key, object: encodeObject(value) });
+    const object = encodeObject(value, stored);
+    if (!writer.hasRead(key)) {
+      if (!isRecord(value)) {
+        if (sameBytes(object, encodeObject(value))) return writer.write({ kind: 'put', key, object });
+      } else if (!(PLAIN_FIELD in value || TYPE_FIELD in value)) {
+        // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.
+        const patch = encodePatch(value, withoutPlainValue());
+        if (sameBytes(object, patched(stored, patch))) return writer.write({ kind: 'patch', key, object: patch });
+      }
+      // The result rests on the stored value, and so is only right if that is still there at commit.
+      writer.get(key);
     }
-    const patch = encodePatch(value, wasRead ? stored : undefined);
-    if (!wasRead || patch.length > 0) writer.write({ kind: 'patch', key, object: patch });
+    writeWhole(writer, key, object);
+  }
+
+  protected overwriteObject(tx: Transaction, key: Key, value: unknown): void {
+    writeWhole(this.writer(tx), key, encodeObject(value));
   }
 
   protected updateObject<V>(tx: Transaction, key: Key, { set, onlyIf = {} }: Update<V>): void {
-    const writer = tx.writer(this.share);
-    const [fields, patch] = [encodePatch(onlyIf), encodePatch(set)];
+    const writer = this.writer(tx);
+    // Expecting no plain value keeps the fields from being merged into one.
+    const [fields, patch] = [encodePatch(onlyIf, withoutPlainValue()), encodePatch(set)];
     if (writer.writesTo(key).length === 0) {
       writer.guard({ kind: 'matches', key, fields });
     } else if (!matches(writer.get(key), fields)) {
@@ -74,4 +106,28 @@ export abstract class SharedCollection {
     }
     writer.write({ kind: 'patchIfPresent', key, object: patch });
   }
+
+  /** Keys of each type are stored apart, so a map or set that is opened with the wrong type would look empty. */
+  #checked<Reader extends ShareReader>(reader: Reader): Reader {
+    if (this.#isKeyTypeChecked) return reader;
+    const others = withOtherKeys(this.#kind);
+    this.#isKeyTypeChecked = others.length === 0 || scan(reader.base.tree, this.range, 1).length > 0;
+    for (const other of this.#isKeyTypeChecked ? [] : others) {
+      const [found] = scan(reader.base.tree, withPrefix(prefixOf(this.name, other)), 1);
+      if (!found) continue;
+      const why = `'${this.name}' was opened with ${keyTypeOf(this.#kind)} keys, but holds ${keyTypeOf(other)} keys.`;
+      throw new MappingError(this.share, describeKey(found.key), why);
+    }
+    return reader;
+  }
+}
+
+/** If the key has been read, its object is still there at commit, and only the difference needs to be sent. */
+function writeWhole(writer: ShareWriter, key: Key, object: Uint8Array): void {
+  const stored = writer.hasRead(key) ? writer.peek(key) : undefined;
+  const patch = stored && difference(stored, object);
+  if (patch?.length === 0) return;
+  writer.write(
+    patch && patch.length < object.length ? { kind: 'patch', key, object: patch } : { kind: 'put', key, object },
+  );
 }

@@ -1,9 +1,8 @@
 import { NO_BYTES, readFields } from '../kernel/fields.js';
-import { type Key, keyOfBytes, keyOfText, textOfKey, withPrefix } from '../kernel/keys.js';
+import { type Key, keyOfBytes, textOfKey, withPrefix } from '../kernel/keys.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/draft.js';
-import { checkedKey, Kind, ListPart } from '../values/collection-keys.js';
-import { decodeObject } from '../values/objects.js';
+import { checkedKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
 
@@ -52,6 +51,13 @@ export class SharedList<V> extends SharedCollection {
     return true;
   }
 
+  /** Is like `replace`, but keeps nothing of the old value, as `SharedMap.overwrite` does. */
+  overwrite(tx: Transaction, id: string, value: V): boolean {
+    if (!tx.reader(this.share).get(this.#valueKey(id))) return false;
+    this.overwriteObject(tx, this.#valueKey(id), value);
+    return true;
+  }
+
   update(tx: Transaction, id: string, update: Update<V>): void {
     this.updateObject(tx, this.#valueKey(id), update);
   }
@@ -72,7 +78,7 @@ export class SharedList<V> extends SharedCollection {
     const entries = new Map<string, V>();
     for (const id of this.ids(context)) {
       const object = objects.get(this.#valueKey(id));
-      if (object) entries.set(id, decodeObject(object));
+      if (object) entries.set(id, this.decode({ key: this.#valueKey(id), object }));
     }
     return entries;
   }
@@ -99,7 +105,7 @@ export class SharedList<V> extends SharedCollection {
   }
 
   #valueKey(id: string): Key {
-    return checkedKey(this.prefix + ListPart.values + keyOfText(id));
+    return checkedKey(this.prefix + ListPart.values + encodeString(id));
   }
 
   #element(id: string): Key {

@@ -3,7 +3,7 @@ import type { Key } from '../kernel/keys.js';
 import { get } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, type KeyCodec, Kind } from '../values/collection-keys.js';
-import { decodeObject } from '../values/objects.js';
+import { decodeAt } from '../values/objects.js';
 import { Ref } from '../values/types.js';
 import type { Changes, ReadContext, Snapshot } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
@@ -39,16 +39,25 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   has(context: ReadContext, key: K): boolean {
-    return context.reader(this.share).get(this.#encode(key)) !== undefined;
+    return this.reader(context).get(this.#encode(key)) !== undefined;
   }
 
-  /** Of a record, this sets the fields that it names and keeps any others. Name a field with null to remove it. */
+  /**
+   * Sets the value. A record that was read, from anywhere and at any time, replaces what is there. One that you built,
+   * also by spreading, is an edit: it sets the fields that it names, removes those that it names with null, and keeps the
+   * others, which may belong to another version of the program. The same holds for each record inside the value.
+   */
   put(tx: Transaction, key: K, value: V): void {
     this.putObject(tx, this.#encode(key), value);
   }
 
+  /** Sets the value, and keeps nothing of the object that is there. */
+  overwrite(tx: Transaction, key: K, value: V): void {
+    this.overwriteObject(tx, this.#encode(key), value);
+  }
+
   delete(tx: Transaction, key: K): void {
-    tx.writer(this.share).write({ kind: 'delete', key: this.#encode(key) });
+    this.writer(tx).write({ kind: 'delete', key: this.#encode(key) });
   }
 
   update(tx: Transaction, key: K, update: Update<V>): void {
@@ -56,10 +65,12 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   /** Moves an entry byte for byte, replacing any that is in its way. Returns false if it is absent. */
-  moveTo(tx: Transaction, key: K, target: SharedMap<K, V>, targetKey: K = key): boolean {
-    const object = tx.reader(this.share).get(this.#encode(key));
+  moveTo(tx: Transaction, key: K, target: SharedMap<K, V>): boolean;
+  moveTo<T>(tx: Transaction, key: K, target: SharedMap<T, V>, targetKey: T): boolean;
+  moveTo(tx: Transaction, key: K, target: SharedMap<unknown, V>, targetKey: unknown = key): boolean {
+    const object = this.reader(tx).get(this.#encode(key));
     if (!object) return false;
-    const [destination, arrival] = [tx.writer(target.share), target.#encode(targetKey)];
+    const [destination, arrival] = [target.writer(tx), target.#encode(targetKey)];
     this.delete(tx, key);
     destination.write({ kind: 'put', key: arrival, object });
     return true;
@@ -71,9 +82,7 @@ export class SharedMap<K, V> extends SharedCollection {
       from: from === undefined ? this.range.from : this.#encode(from),
       to: to === undefined ? this.range.to : this.#encode(to),
     };
-    return new Map(
-      this.stored(context, range, limit).map(({ key, object }) => [this.#decode(key), decodeObject(object)]),
-    );
+    return new Map(this.stored(context, range, limit).map((entry) => [this.#decode(entry.key), this.decode(entry)]));
   }
 
   keys(context: ReadContext): K[] {
@@ -81,7 +90,7 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   values(context: ReadContext): V[] {
-    return this.stored(context).map(({ object }) => decodeObject(object));
+    return this.stored(context).map((entry) => this.decode(entry));
   }
 
   size(context: ReadContext): number {
@@ -135,5 +144,5 @@ export class SharedMap<K, V> extends SharedCollection {
 /** Reads what a reference points to. Its share must be open. */
 export function follow<T>(context: ReadContext, ref: Ref<T>): T | undefined {
   const object = context.reader(ref.share).get(checkedKey(ref.key));
-  return object && decodeObject<T>(object);
+  return object && decodeAt<T>(ref.share, ref.key, object);
 }

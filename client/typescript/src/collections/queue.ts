@@ -1,6 +1,6 @@
 import type { Transaction } from '../transaction/draft.js';
 import { Kind } from '../values/collection-keys.js';
-import { decodeObject, encodeObject } from '../values/objects.js';
+import { encodeObject } from '../values/objects.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
 
@@ -17,15 +17,23 @@ export class SharedQueue<V> extends SharedCollection {
 
   peek(context: ReadContext): V | undefined {
     const [head] = this.stored(context, this.range, 1);
-    return head && decodeObject<V>(head.object);
+    return head && this.decode<V>(head);
   }
 
   /** Removes and returns the first value, if there is one. */
   poll(tx: Transaction): V | undefined {
     const [head] = this.stored(tx, this.range, 1);
     if (!head) return undefined;
+    const value = this.decode<V>(head);
     tx.writer(this.share).write({ kind: 'delete', key: head.key });
-    return decodeObject<V>(head.object);
+    return value;
+  }
+
+  /** Removes the first value without decoding it, to get past one that cannot be read. Returns false if there is none. */
+  discard(tx: Transaction): boolean {
+    const [head] = this.stored(tx, this.range, 1);
+    if (head) tx.writer(this.share).write({ kind: 'delete', key: head.key });
+    return head !== undefined;
   }
 
   /** Removes and returns the first value. If there is none, the transaction waits for one, until its deadline. */
@@ -34,7 +42,7 @@ export class SharedQueue<V> extends SharedCollection {
   }
 
   values(context: ReadContext): V[] {
-    return this.stored(context).map(({ object }) => decodeObject(object));
+    return this.stored(context).map((entry) => this.decode(entry));
   }
 
   size(context: ReadContext): number {

@@ -16,15 +16,15 @@ export class SharedSet<E> extends SharedCollection {
   }
 
   has(context: ReadContext, element: E): boolean {
-    return context.reader(this.share).get(this.#encode(element)) !== undefined;
+    return this.reader(context).get(this.#encode(element)) !== undefined;
   }
 
   add(tx: Transaction, element: E): void {
-    tx.writer(this.share).write({ kind: 'put', key: this.#encode(element), object: NO_BYTES });
+    this.writer(tx).write({ kind: 'put', key: this.#encode(element), object: NO_BYTES });
   }
 
   delete(tx: Transaction, element: E): void {
-    tx.writer(this.share).write({ kind: 'delete', key: this.#encode(element) });
+    this.writer(tx).write({ kind: 'delete', key: this.#encode(element) });
   }
 
   values(context: ReadContext): E[] {

@@ -44,9 +44,21 @@ export class TrackedReads implements ReadContext {
   }
 }
 
+/** The run whose body is executing. Bodies are synchronous, so there is at most one, over all connections. */
+let executing: Draft | undefined;
+
+/** Throws inside a body. That body's transaction fails too, even if it swallows the error or never awaits it. */
+export function requireOutsideBody(): void {
+  if (!executing) return;
+  throw (executing.misuse = new TypeError(
+    'Transactions cannot be nested, because the outer body may run again. Pass its transaction on, or start this one afterwards.',
+  ));
+}
+
 /** A transaction's private work on one snapshot. */
 export class Draft extends TrackedReads implements Transaction {
   awaitsChange = false;
+  misuse: Error | undefined;
   #isOver = false;
 
   constructor(
@@ -59,17 +71,20 @@ export class Draft extends TrackedReads implements Transaction {
 
   /** Returns the body's value, or nothing if the run has to wait and be repeated. */
   execute<T>(body: (tx: Transaction) => T): { value: T } | undefined {
+    executing = this;
     try {
       const value = body(this);
       if (value instanceof Promise) {
         value.catch(() => {}); // Its next use of the transaction fails, for the reason that is thrown here.
         throw new TypeError("A transaction's body cannot be async. Await what it needs before the transaction.");
       }
+      if (this.misuse) throw this.misuse;
       return this.#isStopped ? undefined : { value };
     } catch (failure) {
       if (this.#isStopped) return undefined;
       throw failure;
     } finally {
+      executing = undefined;
       this.#isOver = true;
     }
   }

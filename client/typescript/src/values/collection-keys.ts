@@ -23,7 +23,7 @@ export const Kind = { map: 1, set: 4, counter: 7, queue: 8, list: 9 } as const;
 export const ListPart = { elements: 'e', positions: 'p', values: 'v' } as const;
 
 export const KEY_CODECS: { [Type in keyof KeyTypes]: KeyCodec<KeyTypes[Type]> } = {
-  string: { variant: 0, encode: keyOfText, decode: textOfKey },
+  string: { variant: 0, encode: encodeString, decode: textOfKey },
   integer: { variant: 1, encode: encodeInteger, decode: (stored) => toSafeNumber(decodeInteger(stored)) },
   bigint: { variant: 1, encode: encodeInteger, decode: decodeInteger },
   uuid: {
@@ -41,6 +41,15 @@ export function prefixOf(name: string, kind: number): Key {
   }
   return keyOfText(name) + String.fromCharCode(kind);
 }
+
+/** The kinds of map and of set, by the type of their keys. */
+const KEYED_KINDS = [Kind.map, Kind.set].map((first) => [first, first + 1, first + 2]);
+
+/** Returns the kinds that differ from this one only in the type of their keys. */
+export const withOtherKeys = (kind: number): number[] =>
+  KEYED_KINDS.find((kinds) => kinds.includes(kind))?.filter((other) => other !== kind) ?? [];
+
+export const keyTypeOf = (kind: number): string => ['string', 'integer', 'uuid'][(kind - Kind.map) % 3]!;
 
 export function checkedKey(key: Key): Key {
   if (key.length > MAX_KEY_BYTES)
@@ -67,7 +76,15 @@ export function describeKey(key: Key): string {
   return `${name}/${isUuid ? KEY_CODECS.uuid.decode(rest) : textOfKey(rest)}`;
 }
 
+export function encodeString(key: string): Key {
+  if (typeof key !== 'string') throw new TypeError(`The key ${key} is no string.`);
+  // The encoder turns half a surrogate pair into a replacement character, which would make two keys one.
+  if (/\p{Surrogate}/u.test(key)) throw new TypeError(`The key '${key}' is not well-formed Unicode.`);
+  return keyOfText(key);
+}
+
 function encodeInteger(key: number | bigint): Key {
+  if (typeof key !== 'number' && typeof key !== 'bigint') throw new TypeError(`The key ${key} is no number.`);
   let digits = '';
   let rest = toI64(key);
   for (; rest !== 0n && rest !== -1n; rest >>= 8n) digits = String.fromCharCode(Number(rest & 0xffn)) + digits;

@@ -1,38 +1,57 @@
+import { MappingError } from '../errors.js';
 import { type Fields, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
-import { keyOfText, sameBytes } from '../kernel/keys.js';
-import { decodeRecord, decodeValue, encodeRecord, encodeValue, isRecord } from './values.js';
+import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
+import { describeKey } from './collection-keys.js';
+import { decodeValue, encodeOver, encodeValue, fieldsIn, isNull, isRecord, recordOf } from './values.js';
 
-/** A value that is no record is stored as the one field with this name. */
-const PLAIN_FIELD = '';
+/** A value that is no record is stored as the one field with this name. So is a record that has such a field itself. */
+export const PLAIN_FIELD = '';
 
-export function encodeObject(value: unknown): Uint8Array {
-  if (value === null || value === undefined) throw new TypeError('A shared value cannot be null. Delete it instead.');
-  return encodeRecord(isRecord(value) ? value : { [PLAIN_FIELD]: value });
+/** Encodes a value, as an edit of the stored object if one is given. */
+export function encodeObject(value: unknown, stored?: Uint8Array): Uint8Array {
+  if (isNull(value)) throw new TypeError('A shared value cannot be null. Delete it instead.');
+  const encoded = encodeOver(value, stored && valueIn(stored));
+  const fields = fieldsIn(encoded);
+  return fields && !fields.has(PLAIN_FIELD) ? encoded.subarray(1) : writeFields(new Map([[PLAIN_FIELD, encoded]]));
 }
 
 /** The type is the caller's word: nothing checks it. */
-export function decodeObject<T>(object: Uint8Array): T {
-  const fields = readFields(object);
-  const plain = fields.get(PLAIN_FIELD);
-  return (plain ? decodeValue(plain) : decodeRecord(fields)) as T;
+export const decodeObject = <T>(object: Uint8Array): T => decodeValue(valueIn(object)) as T;
+
+/** Decodes the object that a share has under a key, and names the key if it cannot. */
+export function decodeAt<T>(share: string, key: Key, object: Uint8Array): T {
+  try {
+    return decodeObject(object);
+  } catch (cause) {
+    throw new MappingError(share, describeKey(key), cause);
+  }
 }
 
-export const holdsPlainValue = (object: Uint8Array): boolean => object[0] === PLAIN_FIELD.length;
+/** Encodes every field that the record names. Null is encoded as "no such field". */
+export function encodePatch(record: object, start: Fields = new Map()): Uint8Array {
+  if (!isRecord(record) || PLAIN_FIELD in record) {
+    throw new TypeError("An update takes a plain object, and cannot name the field ''. Put the whole value.");
+  }
+  for (const [name, value] of Object.entries(record)) {
+    start.set(keyOfText(name), isNull(value) ? NO_BYTES : encodeValue(value));
+  }
+  return writeFields(start);
+}
 
-/** Encodes every field that the record names, and leaves out those that the stored object, if given, has already. */
-export function encodePatch(record: object, stored?: Uint8Array): Uint8Array {
-  const before = stored && readFields(stored);
-  const patch: Fields = new Map();
-  for (const [text, value] of Object.entries(record)) {
-    const [name, field] = [keyOfText(text), encodeField(value)];
-    if (!before || !isUnchanged(before.get(name) ?? NO_BYTES, field)) patch.set(name, field);
+/** Starts a patch that removes any plain value, or the fields of a guard that expects none. */
+export const withoutPlainValue = (): Fields => new Map([[PLAIN_FIELD, NO_BYTES]]);
+
+/** Returns the patch that makes one object of another. */
+export function difference(before: Uint8Array, after: Uint8Array): Uint8Array {
+  const patch = readFields(after);
+  for (const [name, old] of readFields(before)) {
+    if (!patch.has(name)) patch.set(name, NO_BYTES);
+    else if (sameBytes(old, patch.get(name))) patch.delete(name);
   }
   return writeFields(patch);
 }
 
-const encodeField = (value: unknown) => (value === null || value === undefined ? NO_BYTES : encodeValue(value));
-
-/** Java stores a null list as a value, which this client would leave out, so equal values can differ in their bytes. */
-function isUnchanged(stored: Uint8Array, field: Uint8Array): boolean {
-  return sameBytes(stored, field) || (stored.length > 0 && sameBytes(encodeField(decodeValue(stored)), field));
+function valueIn(object: Uint8Array): Uint8Array {
+  const fields = object[0] === PLAIN_FIELD.length ? readFields(object) : undefined;
+  return fields?.size === 1 ? fields.get(PLAIN_FIELD)! : recordOf(object);
 }

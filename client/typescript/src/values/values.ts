@@ -1,5 +1,5 @@
 import { type Fields, readFields, writeFields } from '../kernel/fields.js';
-import { compareBytes, fromUtf8, keyOfText, sameBytes, textOfKey, utf8 } from '../kernel/keys.js';
+import { compareBytes, fromUtf8, keyOfBytes, keyOfText, sameBytes, textOfKey, utf8 } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
 import { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './types.js';
@@ -26,23 +26,77 @@ const Tag = {
 /** Engines differ in the bits of their NaN, and guards compare bytes. */
 const CANONICAL_NAN = 0x7ff8000000000000n;
 
+/** The field that says which of a choice of records this is. Java stores a sealed interface so. */
+export const TYPE_FIELD = '$type';
+
+/**
+ * The records that were read, each with the names of the fields that were stored as null. To Java such a field can
+ * differ from a missing one, so it is written back as it came.
+ */
+const origins = new WeakMap<object, readonly string[]>();
+
+/** Tells a record that came from this library from one that the application built. A copy counts as built. */
+export const wasRead = (record: object): boolean => origins.has(record);
+
 export function isRecord(value: unknown): value is Record<string, unknown> {
   return typeof value === 'object' && value !== null && [Object.prototype, null].includes(Object.getPrototypeOf(value));
 }
 
-/** Encodes a value by the rules of docs/objects.md, under which equal values have equal bytes. */
+/** Encodes a value by the rules of docs/object-format.md, under which equal values have equal bytes. */
 export function encodeValue(value: unknown): Uint8Array {
   return writeValue(new Writer(), value).finish();
 }
 
 /** Encodes the fields of a record, leaving out those that are null or undefined. */
 export function encodeRecord(record: Record<string, unknown>): Uint8Array {
-  const present = Object.entries(record).filter(([, value]) => value !== null && value !== undefined);
+  const storedNulls = origins.get(record);
+  const present = Object.entries(record).filter(([name, value]) => !isNull(value) || storedNulls?.includes(name));
   return writeFields(new Map(present.map(([name, value]) => [keyOfText(name), encodeValue(value)])));
 }
 
 export function decodeRecord(fields: Fields): Record<string, unknown> {
-  return Object.fromEntries([...fields].map(([name, value]) => [textOfKey(name), decodeValue(value)]));
+  const record = Object.fromEntries([...fields].map(([name, value]) => [textOfKey(name), decodeValue(value)]));
+  origins.set(
+    record,
+    Object.keys(record).filter((name) => record[name] === null),
+  );
+  return record;
+}
+
+/** Returns the value that is a record with these encoded fields. */
+export const recordOf = (fields: Uint8Array): Uint8Array => new Writer().byte(Tag.record).raw(fields).finish();
+
+/** Returns the fields of an encoded value, if it is a record. */
+export const fieldsIn = (value: Uint8Array | undefined): Fields | undefined =>
+  value?.[0] === Tag.record ? readFields(value.subarray(1)) : undefined;
+
+/**
+ * Encodes a value as an edit of the stored one. A record that the application built keeps the stored fields that it does
+ * not name, also where it is a field of another or a value in a map. Anything else replaces what is stored.
+ */
+export function encodeOver(value: unknown, stored: Uint8Array | undefined): Uint8Array {
+  if (value instanceof Map && stored?.[0] === Tag.map) {
+    const before = new Map(new Reader(stored.subarray(1)).all((pair) => [pair.key(), pair.bytes()]));
+    const rows = [...value].map(([key, item]) => {
+      const storedKey = encodeValue(key);
+      return [storedKey, encodeOver(item, before.get(keyOfBytes(storedKey)))];
+    });
+    return writeSorted(new Writer().byte(Tag.map), rows).finish();
+  }
+  const fields = fieldsIn(stored);
+  if (!fields || !isRecord(value) || wasRead(value) || isAnotherChoice(value, fields)) return encodeValue(value);
+  for (const [text, field] of Object.entries(value)) {
+    const name = keyOfText(text);
+    if (!isNull(field)) fields.set(name, encodeOver(field, fields.get(name)));
+    else if (fields.get(name)?.[0] !== Tag.null) fields.delete(name);
+  }
+  return recordOf(writeFields(fields));
+}
+
+export const isNull = (value: unknown): value is null | undefined => value === null || value === undefined;
+
+function isAnotherChoice(record: Record<string, unknown>, stored: Fields): boolean {
+  return TYPE_FIELD in record && !sameBytes(encodeValue(record[TYPE_FIELD]), stored.get(TYPE_FIELD));
 }
 
 export function decodeValue(bytes: Uint8Array): unknown {
@@ -98,9 +152,13 @@ function writeValue(out: Writer, value: unknown): Writer {
   if (value instanceof Set)
     return writeSorted(
       out.byte(Tag.set),
-      Array.from(value, (element) => [element]),
+      Array.from(value, (element) => [encodeValue(element)]),
     );
-  if (value instanceof Map) return writeSorted(out.byte(Tag.map), [...value]);
+  if (value instanceof Map)
+    return writeSorted(
+      out.byte(Tag.map),
+      [...value].map((pair) => pair.map(encodeValue)),
+    );
   if (value instanceof Uint8Array) return out.byte(Tag.bytes).raw(value);
   if (value instanceof Uuid) return out.byte(Tag.uuid).raw(value.toBytes());
   if (value instanceof Date) return writeValue(out, Instant.fromDate(value));
@@ -118,8 +176,8 @@ function writeNumber(out: Writer, value: number): Writer {
 }
 
 /** Orders rows by their first value. A JavaScript set can hold two equal records, and a stored one cannot. */
-function writeSorted(out: Writer, rows: unknown[][]): Writer {
-  const sorted = rows.map((row) => row.map(encodeValue)).sort((a, b) => compareBytes(a[0]!, b[0]!));
+function writeSorted(out: Writer, rows: Uint8Array[][]): Writer {
+  const sorted = rows.sort((a, b) => compareBytes(a[0]!, b[0]!));
   return writeParts(out, sorted.filter((row, i) => !sameBytes(row[0], sorted[i + 1]?.[0])).flat());
 }
 

@@ -20,6 +20,8 @@ interface Doubt {
 
 /** One share, as a snapshot or a transaction sees it. */
 export abstract class ShareReader {
+  /** The copy that is read, without any writes of a transaction. */
+  abstract readonly base: ShareCopy;
   protected abstract readonly tree: Tree;
 
   /** Notes that the reader's result rests on these keys, and throws if one is in doubt. */
@@ -53,6 +55,10 @@ export class ShareCopy extends ShareReader {
   ) {
     super();
     this.doubts = scan(tree, DOUBT_KEYS).map(readDoubt);
+  }
+
+  get base(): ShareCopy {
+    return this;
   }
 
   firstInDoubt(span: Span): Key | undefined {

@@ -31,7 +31,13 @@ public final class ClusterFixture {
     private static void servePlain() throws Exception {
         try (TestCluster cluster = TestCluster.start()) {
             var cargo = new Cargo(cluster.connect());
-            converse(cluster.addresses(), words -> words[0].equals("write-cargo") ? cargo.write() : cargo.check());
+            var player = new ScriptPlayer(cluster.connect());
+            converse(cluster.addresses(), words -> switch (words[0]) {
+                case "write-cargo" -> cargo.write();
+                case "check-cargo" -> cargo.check();
+                case "play" -> player.play(words[1], words[2]);
+                default -> throw new IllegalArgumentException("There is no command " + words[0]);
+            });
         }
     }
 
