@@ -53,11 +53,11 @@ final class FieldCursor {
         FieldCursor old = new FieldCursor(Slice.of(before));
         for (ByteReader fresh = new ByteReader(after); fresh.hasMore(); ) {
             byte[] name = fresh.readBytes();
-            byte[] value = fresh.readBytes();
+            Slice value = fresh.readSlice();
             old.removeUntil(name, patch);
             Slice oldValue = old.advanceTo(name);
-            if (oldValue == null || Values.compare(oldValue, value) != 0) {
-                patch.writeBytes(name).writeBytes(value);
+            if (oldValue == null || !Values.same(oldValue, value)) {
+                patch.writeBytes(name).writeBytes(Values.copy(value));
             }
         }
         old.removeUntil(null, patch);

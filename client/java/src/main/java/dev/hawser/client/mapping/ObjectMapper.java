@@ -67,10 +67,14 @@ public final class ObjectMapper<T> {
     }
 
     public byte[] encode(T value) {
+        return encode(value, new ByteWriter());
+    }
+
+    private byte[] encode(T value, ByteWriter out) {
         requireValue(value);
         return requireSize(
                 codec instanceof FieldsCodec fields
-                        ? fields.recordFor(value).encodeFields(value, null, new ByteWriter())
+                        ? fields.recordFor(value).encodeFields(value, null, out)
                         : Fields.of(PLAIN_FIELD, codec.encode(value)));
     }
 
@@ -106,7 +110,7 @@ public final class ObjectMapper<T> {
     /** Writes a value by the rule of {@link dev.hawser.SharedMap#put}. */
     public void put(ShareWriter share, Key key, T value) {
         requireValue(value);
-        if (codec instanceof FieldsCodec fields && Origins.of(value) == null) {
+        if (codec instanceof FieldsCodec fields && isEdit(share, key, fields, value)) {
             edit(share, key, fields, value);
         } else if (!(codec instanceof EnumCodec && standsForStored(share, key, value))) {
             overwrite(share, key, value);
@@ -115,7 +119,8 @@ public final class ObjectMapper<T> {
 
     /** Writes a value so that nothing of the stored object is left. */
     public void overwrite(ShareWriter share, Key key, T value) {
-        writeWhole(share, key, encode(value));
+        byte[] stored = share.hasRead(key) ? share.peek(key) : null;
+        writeWhole(share, key, encode(value, stored == null ? new ByteWriter() : new ByteWriter(stored.length + FEW_BYTES)));
     }
 
     /** Writes an {@link Update}. */
@@ -168,6 +173,18 @@ public final class ObjectMapper<T> {
         return stored != null && Values.compare(stored, codec.encodeOver(value, stored)) == 0;
     }
 
+    /** If the stored object is certain and has nothing hidden, an edit and a replacement come to the same. */
+    private boolean isEdit(ShareWriter share, Key key, FieldsCodec fields, T value) {
+        if (share.hasRead(key)) {
+            byte[] stored = share.peek(key);
+            RecordCodec record = stored == null ? null : fields.recordIn(Slice.of(stored));
+            if (stored == null || record == null || !record.hidesIn(Slice.of(stored))) {
+                return false;
+            }
+        }
+        return !Origins.wasRead(value);
+    }
+
     /** Sets the fields that the record has, and keeps whatever is hidden from it. */
     private void edit(ShareWriter share, Key key, FieldsCodec fields, T value) {
         RecordCodec record = fields.recordFor(value);
@@ -181,7 +198,7 @@ public final class ObjectMapper<T> {
         boolean edits = stored != null && !isPlain(stored) && record.equals(fields.recordIn(Slice.of(stored)));
         Slice edited = Slice.of(stored != null && edits ? stored : Fields.NONE);
         if (share.hasRead(key)) {
-            writeWhole(share, key, requireSize(record.encodeFields(value, edited, new ByteWriter())));
+            writeWhole(share, key, requireSize(record.encodeFields(value, edited, new ByteWriter(edited.length()))));
             return;
         }
         // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.

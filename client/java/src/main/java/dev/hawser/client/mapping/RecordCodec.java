@@ -59,9 +59,9 @@ final class RecordCodec implements FieldsCodec {
      * parts. One that the application built gets those of the fields that it edits, if it edits any.
      */
     byte[] encodeFields(Object record, @Nullable Slice edited, ByteWriter out) {
-        byte[] origin = Origins.of(record);
-        Slice kept = origin == null && edited != null ? edited : Slice.of(origin == null ? Fields.NONE : origin);
-        FieldCursor cursor = new FieldCursor(kept);
+        byte[] origin = Origins.hiddenFrom(record);
+        Slice kept = Slice.of(origin == null ? Fields.NONE : origin);
+        FieldCursor cursor = new FieldCursor(edited != null && !Origins.wasRead(record) ? edited : kept);
         for (Component component : components) {
             cursor.copyUntil(component.storedName(), out);
             byte[] value = component.codec().encodeOver(valueOf(component, record), cursor.advanceTo(component.storedName()));
@@ -86,7 +86,7 @@ final class RecordCodec implements FieldsCodec {
             }
         }
         Object record = construct(arguments);
-        Origins.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : Fields.NONE);
+        Origins.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : null);
         return record;
     }
 

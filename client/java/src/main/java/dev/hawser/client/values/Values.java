@@ -196,6 +196,10 @@ public final class Values {
                 left.array(), left.offset(), left.offset() + left.length(), right, 0, right.length);
     }
 
+    public static boolean same(Slice left, Slice right) {
+        return Arrays.equals(left.array(), left.offset(), left.offset() + left.length(), right.array(), right.offset(), right.offset() + right.length());
+    }
+
     private static byte[] ofSeconds(Tag tag, long seconds, int nanos) {
         return tag.start(MAX_VARINT_BYTES)
                 .writeSigned(seconds)
