@@ -1,6 +1,6 @@
 # Records as objects
 
-The format itself is in [docs/objects.md](../docs/objects.md). Times here are medians of five runs of a plain loop on
+The format itself is in [docs/object-format.md](../docs/object-format.md). Times here are medians of five runs of a plain loop on
 JDK 17, on a 32-core machine with other builds running (load average 3), for a container of 316 bytes with six fields, in a
 map of 5,500. They show orders of magnitude, no more.
 
@@ -43,6 +43,8 @@ memory for each object read, and would hand one mutable `byte[]` to every reader
 anything, and most delivered objects are never read.
 
 ## Keeping what we don't understand
+
+This section describes 0.2.0, where unknown fields stayed with the key. [They now travel with the value](unknown-fields.md).
 
 At the top level this is free: a put is a patch, and names only the fields that the record has. (A small object that was read is [sent whole](cost-of-a-commit.md#what-changed), with the patch merged in.) Nested values are opaque to
 the leader, so the client copies unknown parts from the stored value into the new one. Two cases have no perfect answer:

@@ -58,6 +58,27 @@ test('the lift reads nothing, and its guard lets it happen once', async () => {
   expect(log.values(hawser.snapshot())).toEqual(['MSKU1 lifted']);
 });
 
+test('a put replaces or edits, and an overwrite keeps nothing', async () => {
+  const hawser = await connect();
+  const boxes = (await hawser.create('puts')).map<{ number: string; note?: string | null; seal?: string }>('boxes');
+  await hawser.transact((tx) => {
+    boxes.put(tx, 'A-12', { number: 'MSKU1' });
+    for (const key of ['A-13', 'A-14', 'A-15']) boxes.put(tx, key, { number: 'old', note: 'dented', seal: 'S1' });
+  });
+
+  await hawser.transact((tx) => {
+    // It was read, so it replaces all that A-13 holds.
+    boxes.put(tx, 'A-13', boxes.require(tx, 'A-12'));
+    // It was built, so it is an edit. It sets the number, removes the note, and keeps any other field.
+    boxes.put(tx, 'A-14', { number: 'MSKU2', note: null });
+    // Nothing that A-15 held is kept.
+    boxes.overwrite(tx, 'A-15', { number: 'MSKU3' });
+  });
+
+  const [, ...results] = boxes.values(hawser.snapshot());
+  expect(results).toEqual([{ number: 'MSKU1' }, { number: 'MSKU2', seal: 'S1' }, { number: 'MSKU3' }]);
+});
+
 test('every sample in docs/typescript.md is in this folder', () => {
   const read = (path: string) => readFileSync(new URL(path, import.meta.url), 'utf8').replace(/^ +/gm, '');
   const code = readdirSync(new URL('.', import.meta.url))
@@ -65,6 +86,6 @@ test('every sample in docs/typescript.md is in this folder', () => {
     .join('\n');
   const samples = [...read('../../../../docs/typescript.md').matchAll(/^`{3}tsx?\n(.*?)^`{3}/gms)];
 
-  expect(samples).toHaveLength(4);
+  expect(samples).toHaveLength(5);
   for (const [, sample] of samples) expect(code).toContain(sample);
 });

@@ -99,7 +99,7 @@ class ArchitectureTest {
                         "clocks, randomness, threads, files or sockets",
                         access -> REAL_WORLD
                                 .matcher(access.getTarget().getFullName())
-                                .matches()))
+                                .matches() && !isLookUpByIdentity(access)))
                 .orShould()
                 .dependOnClassesThat()
                 .resideInAPackage(HOST)
@@ -143,6 +143,11 @@ class ArchitectureTest {
                                         .getName()
                                         .startsWith(access.getOriginOwner().getName())))
                 .check(HAWSER);
+    }
+
+    /** Origins only asks whether a record is in its tables, and never iterates over them, so no answer depends on a hash. */
+    private static boolean isLookUpByIdentity(JavaAccess<?> access) {
+        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.Origins$Identity") && access.getName().equals("identityHashCode");
     }
 
     private static void layer(String[] own, String[]... below) {

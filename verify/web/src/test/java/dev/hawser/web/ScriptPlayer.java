@@ -1,9 +1,9 @@
 package dev.hawser.web;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hawser.Hawser;
 import dev.hawser.MappingException;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.hawser.ReadContext;
 import dev.hawser.Share;
 import dev.hawser.SharedList;
@@ -12,8 +12,8 @@ import dev.hawser.SharedQueue;
 import dev.hawser.Snapshot;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The Java half of {@code model.test.ts}. It plays one random transaction, as the old or as the new program. */
 final class ScriptPlayer {
@@ -28,7 +28,11 @@ final class ScriptPlayer {
 
     record NewSize(int width, @Nullable Integer height) {}
 
-    record NewBox(String number, int weight, NewSize size, @Nullable String hazmat) implements Box<NewBox> {
+    record NewBox(
+            String number,
+            int weight,
+            NewSize size,
+            @Nullable String hazmat) implements Box<NewBox> {
         @Override
         public NewBox with(int weight, NewBox sized) {
             return new NewBox(number, weight, sized.size, hazmat);
@@ -93,14 +97,17 @@ final class ScriptPlayer {
                 case "putText" -> share.map("slots", String.class).put(tx, key, box.number());
                 case "delete" -> slots.delete(tx, key);
                 case "edit" -> boxAt(tx, key).ifPresent(old -> put(key, box.with(old.weight() + 1, box)));
-                case "update" -> boxAt(tx, key).ifPresent(old -> slots.update(tx, key, Update.set("weight", box.weight())));
+                case "update" ->
+                    boxAt(tx, key).ifPresent(old -> slots.update(tx, key, Update.set("weight", box.weight())));
                 case "moveTo" -> slots.moveTo(tx, key, slots, other);
                 case "copy" -> boxAt(tx, key).ifPresent(found -> put(other, found));
                 case "copyEarlier" -> boxAt(earlier, key).ifPresent(found -> put(other, found));
-                case "swap" -> boxAt(tx, key).ifPresent(first -> boxAt(tx, other).ifPresent(second -> {
-                    put(key, second);
-                    put(other, first);
-                }));
+                case "swap" ->
+                    boxAt(tx, key)
+                            .ifPresent(first -> boxAt(tx, other).ifPresent(second -> {
+                                put(key, second);
+                                put(other, first);
+                            }));
                 case "takeSize" -> boxAt(tx, other).ifPresent(found -> put(key, box.with(box.weight(), found)));
                 case "enqueue" -> boxAt(tx, key).ifPresent(found -> queue.append(tx, found));
                 case "dequeue" -> put(key, queue.poll(tx));

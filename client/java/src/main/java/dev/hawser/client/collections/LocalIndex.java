@@ -1,26 +1,25 @@
 package dev.hawser.client.collections;
 
-import dev.hawser.client.values.CollectionKey;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.hawser.MappingException;
-import dev.hawser.client.values.ReadOnly;
-import java.util.TreeMap;
 import dev.hawser.Index;
+import dev.hawser.MappingException;
 import dev.hawser.ReadContext;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareReader;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.kernel.keys.Key;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An index that describes one version of its share at a time, and moves to whichever version it is asked about by the
@@ -87,7 +86,10 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     /** Calls the application's code before changing anything, so that an error leaves the index whole. */
     private void moveTo(Pages version) {
         List<Move<A>> moves = new ArrayList<>();
-        indexed.diff(version, map.keys.range(), key -> moves.add(new Move<A>(key, at(indexed, key).attribute(), at(version, key))));
+        indexed.diff(
+                version,
+                map.keys.range(),
+                key -> moves.add(new Move<A>(key, at(indexed, key).attribute(), at(version, key))));
         boolean wasWhole = leftOut.isEmpty();
         for (Move<A> move : moves) {
             Set<Key> old = keysByAttribute.get(move.from());
@@ -98,12 +100,17 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             if (move.to().failure() != null) {
                 leftOut.put(move.key(), move.to().failure());
             } else if (move.to().attribute() != null) {
-                keysByAttribute.computeIfAbsent(move.to().attribute(), any -> new TreeSet<>()).add(move.key());
+                keysByAttribute
+                        .computeIfAbsent(move.to().attribute(), any -> new TreeSet<>())
+                        .add(move.key());
             }
         }
         indexed = version;
         if (wasWhole && !leftOut.isEmpty()) {
-            LOG.warn("An index of {} leaves out what it cannot read. {}", map, leftOut.values().iterator().next().getMessage());
+            LOG.warn(
+                    "An index of {} leaves out what it cannot read. {}",
+                    map,
+                    leftOut.values().iterator().next().getMessage());
         }
     }
 
@@ -115,12 +122,14 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             return new Reading<>(null, e);
         } catch (RuntimeException e) {
             String place = map.share() + ":" + CollectionKey.describe(key);
-            return new Reading<>(null, new MappingException("The index's function threw " + e + " for " + place + ".", e));
+            return new Reading<>(
+                    null, new MappingException("The index's function threw " + e + " for " + place + ".", e));
         }
     }
 
     /** An entry's attribute, or why it could not be found. An absent entry has neither. */
-    private record Reading<A>(@Nullable A attribute, @Nullable MappingException failure) {}
+    private record Reading<A>(
+            @Nullable A attribute, @Nullable MappingException failure) {}
 
     private record Move<A>(Key key, @Nullable A from, Reading<A> to) {}
 }

@@ -1,22 +1,21 @@
 package dev.hawser.client.collections;
 
-import dev.hawser.MappingException;
-import dev.hawser.client.values.ReadOnly;
-import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.ChangeSet;
+import dev.hawser.MappingException;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedCollection;
 import dev.hawser.Transaction;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.values.CollectionKind;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -103,8 +102,9 @@ abstract class StoredCollection implements SharedCollection {
         for (CollectionKind other : others) {
             Key found = copy.pages().firstIn(CollectionKey.of(name(), other).range());
             if (found != null) {
-                throw new MappingException(this + " was opened with " + keys.kind().keyType() + " keys, but holds "
-                        + other.keyType() + " keys, such as " + CollectionKey.describe(found) + ".");
+                throw new MappingException(
+                        this + " was opened with " + keys.kind().keyType() + " keys, but holds " + other.keyType()
+                                + " keys, such as " + CollectionKey.describe(found) + ".");
             }
         }
     }

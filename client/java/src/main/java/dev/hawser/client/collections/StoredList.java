@@ -1,7 +1,5 @@
 package dev.hawser.client.collections;
 
-import java.util.ArrayList;
-import dev.hawser.client.values.ReadOnly;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedList;
 import dev.hawser.Transaction;
@@ -9,6 +7,7 @@ import dev.hawser.Update;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.values.CollectionKind;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -16,8 +15,8 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

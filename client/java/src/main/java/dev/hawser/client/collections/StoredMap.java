@@ -1,7 +1,5 @@
 package dev.hawser.client.collections;
 
-import java.util.NoSuchElementException;
-import dev.hawser.client.values.ReadOnly;
 import dev.hawser.ChangeSet;
 import dev.hawser.EntryChange;
 import dev.hawser.Index;
@@ -16,13 +14,14 @@ import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKind;
+import dev.hawser.client.values.ReadOnly;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.hawser.client.copy;
 
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,9 @@ public final class Contents {
     /** Returns false only if the range has no object. It is true also for some that were lately emptied, but never folds. */
     public boolean mayHoldAny(KeyRange range) {
         Form now = form;
-        return now.tail != null ? now.tail.mentionsAny(range, now.length) : Objects.requireNonNull(now.pages).firstIn(range) != null;
+        return now.tail != null
+                ? now.tail.mentionsAny(range, now.length)
+                : Objects.requireNonNull(now.pages).firstIn(range) != null;
     }
 
     /** Returns the objects in order. The first call folds the tail, which is kept short from then on. */

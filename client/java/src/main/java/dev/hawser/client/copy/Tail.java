@@ -1,11 +1,10 @@
 package dev.hawser.client.copy;
 
-import java.util.Arrays;
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
@@ -13,6 +12,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

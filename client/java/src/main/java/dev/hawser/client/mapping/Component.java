@@ -1,10 +1,11 @@
 package dev.hawser.client.mapping;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.kernel.bytes.Slice;
-import java.nio.charset.StandardCharsets;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.Slice;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One stored field of a record.
  *

@@ -1,14 +1,13 @@
 package dev.hawser.client.mapping;
 
-import java.util.Objects;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

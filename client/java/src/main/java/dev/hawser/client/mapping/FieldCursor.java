@@ -1,11 +1,12 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
 import org.jspecify.annotations.Nullable;
-import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.client.values.Values;
+
 /** Finds fields in an object in one pass, when asked for them in stored order. */
 final class FieldCursor {
     private final ByteReader fields;

@@ -1,9 +1,10 @@
 package dev.hawser.client.mapping;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.Slice;
+import org.jspecify.annotations.Nullable;
+
 /** The mapping of a type whose values are stored as fields: a record, or a sealed interface with a choice of records. */
 interface FieldsCodec extends Codec {
     /** Returns the mapping of the value's own class. */
@@ -19,7 +20,8 @@ interface FieldsCodec extends Codec {
     @Override
     default byte[] encode(Object value) {
         RecordCodec record = recordFor(value);
-        return record.encodeFields(value, null, Tag.RECORD.start(16 * record.components().size()));
+        return record.encodeFields(
+                value, null, Tag.RECORD.start(16 * record.components().size()));
     }
 
     @Override
@@ -44,6 +46,7 @@ interface FieldsCodec extends Codec {
         }
         Slice fields = Tag.RECORD.payload(stored);
         RecordCodec record = recordFor(value);
-        return record.encodeFields(value, record.equals(recordIn(fields)) ? fields : null, Tag.RECORD.start(stored.length()));
+        return record.encodeFields(
+                value, record.equals(recordIn(fields)) ? fields : null, Tag.RECORD.start(stored.length()));
     }
 }

@@ -1,18 +1,15 @@
 package dev.hawser.client.mapping;
 
-import java.util.HashMap;
 import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a list's elements in order. */
@@ -54,7 +51,9 @@ record ListCodec(Codec element) implements ContainerCodec {
         }
         Map<@Nullable Object, Deque<Slice>> storedByValue = new HashMap<>();
         for (Slice part : Values.toParts(Tag.LIST, stored)) {
-            storedByValue.computeIfAbsent(element.decodeNullable(part), any -> new ArrayDeque<>()).add(part);
+            storedByValue
+                    .computeIfAbsent(element.decodeNullable(part), any -> new ArrayDeque<>())
+                    .add(part);
         }
         List<byte[]> parts = new ArrayList<>();
         for (Object item : (List<?>) value) {

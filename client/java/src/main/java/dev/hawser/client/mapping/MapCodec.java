@@ -1,16 +1,14 @@
 package dev.hawser.client.mapping;
 
-import java.util.HashMap;
 import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a map's entries in the order of their keys' bytes. An entry under an unknown enum constant is hidden, and kept. */

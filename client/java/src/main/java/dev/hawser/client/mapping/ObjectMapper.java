@@ -1,14 +1,13 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.CollectionKey;
-import dev.hawser.client.values.Json;
-import java.util.List;
-import dev.hawser.client.copy.PageCursor;
-import dev.hawser.client.values.Tag;
 import dev.hawser.MappingException;
 import dev.hawser.Update;
+import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.values.Json;
+import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -20,6 +19,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -120,7 +120,10 @@ public final class ObjectMapper<T> {
     /** Writes a value so that nothing of the stored object is left. */
     public void overwrite(ShareWriter share, Key key, T value) {
         byte[] stored = share.hasRead(key) ? share.peek(key) : null;
-        writeWhole(share, key, encode(value, stored == null ? new ByteWriter() : new ByteWriter(stored.length + FEW_BYTES)));
+        writeWhole(
+                share,
+                key,
+                encode(value, stored == null ? new ByteWriter() : new ByteWriter(stored.length + FEW_BYTES)));
     }
 
     /** Writes an {@link Update}. */
@@ -175,14 +178,19 @@ public final class ObjectMapper<T> {
 
     /** If the stored object is certain and has nothing hidden, an edit and a replacement come to the same. */
     private boolean isEdit(ShareWriter share, Key key, FieldsCodec fields, T value) {
-        if (share.hasRead(key)) {
-            byte[] stored = share.peek(key);
-            RecordCodec record = stored == null ? null : fields.recordIn(Slice.of(stored));
-            if (stored == null || record == null || !record.hidesIn(Slice.of(stored))) {
-                return false;
-            }
+        return (!share.hasRead(key) || hasHiddenParts(fields, share.peek(key))) && !Origins.wasRead(value);
+    }
+
+    private static boolean hasHiddenParts(FieldsCodec fields, byte @Nullable [] object) {
+        if (object == null) {
+            return false;
         }
-        return !Origins.wasRead(value);
+        try {
+            RecordCodec record = fields.recordIn(Slice.of(object));
+            return record != null && record.hidesIn(Slice.of(object));
+        } catch (MalformedException damaged) {
+            return true;
+        }
     }
 
     /** Sets the fields that the record has, and keeps whatever is hidden from it. */
@@ -201,14 +209,17 @@ public final class ObjectMapper<T> {
             writeWhole(share, key, requireSize(record.encodeFields(value, edited, new ByteWriter(edited.length()))));
             return;
         }
-        // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.
+        // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are
+        // kept too.
         ByteWriter patch = withoutPlainValue();
         FieldCursor storedFields = new FieldCursor(edited);
         for (Component component : record.components()) {
             Object fresh = record.valueOf(component, value);
             byte[] alone = component.codec().encodeNullable(fresh);
             Slice old = storedFields.advanceTo(component.storedName());
-            byte[] field = old == null || component.codec() instanceof ScalarCodec ? alone : component.codec().encodeOver(fresh, old);
+            byte[] field = old == null || component.codec() instanceof ScalarCodec
+                    ? alone
+                    : component.codec().encodeOver(fresh, old);
             if (!Arrays.equals(field, alone)) {
                 // Part of the stored value is written back, which is only right if it is still there at commit.
                 share.dependOn(key);
@@ -246,8 +257,9 @@ public final class ObjectMapper<T> {
             }
         } catch (MappingException e) {
             throw new MappingException(
-                    "Cannot merge a " + type.getSimpleName() + " into " + describe(share.base().name(), key) + ". "
-                            + e.getMessage() + " To replace the object, use overwrite.",
+                    "Cannot merge a " + type.getSimpleName() + " into "
+                            + describe(share.base().name(), key) + ". " + e.getMessage()
+                            + " To replace the object, use overwrite.",
                     e);
         }
     }
@@ -257,7 +269,8 @@ public final class ObjectMapper<T> {
      * That is believed if all are declared nullable, or if some other object of the collection has one of them.
      */
     private static boolean mayAllBeNull(ShareWriter share, Key key, RecordCodec record) {
-        if (record.components().stream().allMatch(component -> component.property().nullable())) {
+        if (record.components().stream()
+                .allMatch(component -> component.property().nullable())) {
             return true;
         }
         CollectionKey collection = CollectionKey.owning(key);
@@ -273,8 +286,8 @@ public final class ObjectMapper<T> {
     }
 
     private String unrelated(RecordCodec record, byte[] object) {
-        return "It holds another type, with the fields " + namesIn(object) + ", and " + type.getSimpleName()
-                + " has " + record.components().stream().map(Component::name).toList() + ".";
+        return "It holds another type, with the fields " + namesIn(object) + ", and " + type.getSimpleName() + " has "
+                + record.components().stream().map(Component::name).toList() + ".";
     }
 
     private static List<String> namesIn(byte[] object) {

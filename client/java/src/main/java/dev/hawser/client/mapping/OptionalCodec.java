@@ -1,8 +1,8 @@
 package dev.hawser.client.mapping;
 
-import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Stores an optional as its content or null, so that a field may change between optional and nullable. */
 record OptionalCodec(Codec content) implements Codec {

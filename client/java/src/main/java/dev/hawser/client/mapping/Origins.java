@@ -1,15 +1,16 @@
 package dev.hawser.client.mapping;
 
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.lang.ref.Reference;
-import java.lang.ref.ReferenceQueue;
 import java.util.Set;
-import java.lang.ref.WeakReference;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Remembers which records the library has read, and for each the stored fields if some are hidden from it. A record has no
  * room for those itself, and may be put anywhere at any later time, so they are kept here for as long as it lives.

@@ -1,18 +1,19 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
+import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.objects.Fields;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.BiFunction;
-import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.Comparator;
-import dev.hawser.kernel.objects.Fields;
 import java.util.List;
-import dev.hawser.kernel.bytes.MalformedException;
-import dev.hawser.MappingException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
-import dev.hawser.kernel.bytes.Slice;
-import java.lang.reflect.Type;
-import dev.hawser.client.values.Values;
+
 /** Stores a record's components by name, in the order of the names' bytes, so that versions can differ in them. */
 final class RecordCodec implements FieldsCodec {
     private final Class<?> type;
@@ -64,7 +65,8 @@ final class RecordCodec implements FieldsCodec {
         FieldCursor cursor = new FieldCursor(edited != null && !Origins.wasRead(record) ? edited : kept);
         for (Component component : components) {
             cursor.copyUntil(component.storedName(), out);
-            byte[] value = component.codec().encodeOver(valueOf(component, record), cursor.advanceTo(component.storedName()));
+            byte[] value =
+                    component.codec().encodeOver(valueOf(component, record), cursor.advanceTo(component.storedName()));
             if (!component.omits(value)) {
                 out.writeBytes(component.storedName()).writeBytes(value);
             }

@@ -1,14 +1,13 @@
 package dev.hawser.client.mapping;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,16 +1,17 @@
 package dev.hawser.client.mapping;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.hawser.MappingException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.lang.reflect.RecordComponent;
-import java.util.stream.Stream;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The properties of a class and the way to build one, whichever language declared it.
  *
@@ -40,7 +41,8 @@ record Shape(List<Property> properties, Builder builder) {
         } catch (ReflectiveOperationException e) {
             throw new MappingException(
                     "Cannot reach the record " + type.getName() + ". Add 'opens " + type.getPackageName()
-                            + " to dev.hawser;' to the module-info.java of " + type.getModule().getName() + ".",
+                            + " to dev.hawser;' to the module-info.java of "
+                            + type.getModule().getName() + ".",
                     e);
         }
     }
@@ -56,7 +58,8 @@ record Shape(List<Property> properties, Builder builder) {
 
     static Builder calling(MethodHandle constructor) {
         int count = constructor.type().parameterCount();
-        MethodHandle spread = constructor.asType(MethodType.genericMethodType(count)).asSpreader(Object[].class, count);
+        MethodHandle spread =
+                constructor.asType(MethodType.genericMethodType(count)).asSpreader(Object[].class, count);
         return arguments -> (Object) spread.invokeExact(arguments);
     }
 
@@ -66,16 +69,19 @@ record Shape(List<Property> properties, Builder builder) {
         List<Class<?>> parameters = new ArrayList<>();
         for (RecordComponent component : type.getRecordComponents()) {
             MethodHandle accessor = lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1));
-            properties.add(new Property(component.getName(), component.getGenericType(), accessor, isNullable(component), false));
+            properties.add(new Property(
+                    component.getName(), component.getGenericType(), accessor, isNullable(component), false));
             parameters.add(component.getType());
         }
-        return new Shape(properties, calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))));
+        return new Shape(
+                properties, calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))));
     }
 
     private static boolean isNullable(RecordComponent component) {
         return component.getType() == Optional.class
                 || Stream.of(component.getAnnotatedType(), component.getAccessor())
                         .flatMap(annotated -> Stream.of(annotated.getAnnotations()))
-                        .anyMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+                        .anyMatch(annotation ->
+                                annotation.annotationType().getSimpleName().equals("Nullable"));
     }
 }

@@ -1,11 +1,11 @@
 package dev.hawser.client.values;
 
-import java.util.Objects;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

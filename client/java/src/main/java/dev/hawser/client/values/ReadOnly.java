@@ -1,20 +1,20 @@
 package dev.hawser.client.values;
 
+import java.io.Serializable;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.ArrayList;
-import java.util.function.BiFunction;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.RandomAccess;
-import java.io.Serializable;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Views of lists, sets and maps that refuse to be changed, and say what to do instead. They may hold null. */
 public final class ReadOnly {
@@ -37,7 +37,8 @@ public final class ReadOnly {
                 + "Change a copy of it, and put the result in a transaction.");
     }
 
-    private static final class ListView<E extends @Nullable Object> extends AbstractList<E> implements RandomAccess, Serializable {
+    private static final class ListView<E extends @Nullable Object> extends AbstractList<E>
+            implements RandomAccess, Serializable {
         private static final long serialVersionUID = 1;
 
         private final List<E> elements;
@@ -124,7 +125,8 @@ public final class ReadOnly {
         }
     }
 
-    private static final class MapView<K extends @Nullable Object, V extends @Nullable Object> extends AbstractMap<K, V> implements Serializable {
+    private static final class MapView<K extends @Nullable Object, V extends @Nullable Object> extends AbstractMap<K, V>
+            implements Serializable {
         private static final long serialVersionUID = 1;
 
         private final Map<K, V> entries;

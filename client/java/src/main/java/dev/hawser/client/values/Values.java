@@ -197,7 +197,13 @@ public final class Values {
     }
 
     public static boolean same(Slice left, Slice right) {
-        return Arrays.equals(left.array(), left.offset(), left.offset() + left.length(), right.array(), right.offset(), right.offset() + right.length());
+        return Arrays.equals(
+                left.array(),
+                left.offset(),
+                left.offset() + left.length(),
+                right.array(),
+                right.offset(),
+                right.offset() + right.length());
     }
 
     private static byte[] ofSeconds(Tag tag, long seconds, int nanos) {

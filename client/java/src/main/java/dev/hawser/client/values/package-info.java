@@ -1,5 +1,5 @@
 /**
- * The encoding of single values, which {@code docs/objects.md} specifies: a tag byte, then a payload that runs to the end.
+ * The encoding of single values, which {@code docs/object-format.md} specifies: a tag byte, then a payload that runs to the end.
  * Equal values always give equal bytes, because servers compare them for guards without understanding them.
  */
 @NullMarked

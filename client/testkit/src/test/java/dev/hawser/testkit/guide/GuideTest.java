@@ -39,10 +39,11 @@ class GuideTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"../../README.md", "../../docs/guide.md"})
+    @ValueSource(strings = {"../../README.md", "../../docs/guide.md", "../../docs/objects.md"})
     void everyJavaSampleIsCodeThatTheseTestsRun(Path document) throws IOException {
         StringBuilder code = new StringBuilder();
-        for (String name : List.of("Container", "Planner", "Console", "SamplesTest", "YardTest", "ReadmeTest")) {
+        for (String name :
+                List.of("Container", "Planner", "Console", "SamplesTest", "YardTest", "ReadmeTest", "ObjectsTest")) {
             code.append(Files.readString(SAMPLES.resolve(name + ".java")).replaceAll("\\s", ""));
         }
         List<String> samples = Pattern.compile("```java\\R(.*?)```", Pattern.DOTALL)

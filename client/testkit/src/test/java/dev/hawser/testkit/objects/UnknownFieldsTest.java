@@ -1,13 +1,15 @@
 package dev.hawser.testkit.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.hawser.Share;
-import dev.hawser.SharedMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** An old program moves and edits what a new one has stored. Only container "X" is hazardous, wherever it goes. */
 class UnknownFieldsTest extends TwoProcesses {
     record NewBox(String number, int weight, @Nullable String hazmat) {}
@@ -71,7 +73,8 @@ class UnknownFieldsTest extends TwoProcesses {
         us.run(tx -> yard.queue("gate", OldBox.class).append(tx, older(yard).require(tx, "a")));
         OldBox taken = us.transact(tx -> yard.queue("gate", OldBox.class).take(tx));
         us.run(tx -> berth.list("jobs", OldBox.class).append(tx, "1", taken));
-        us.run(tx -> older(berth).put(tx, "bay", berth.list("jobs", OldBox.class).values(tx).get(0)));
+        us.run(tx -> older(berth)
+                .put(tx, "bay", berth.list("jobs", OldBox.class).values(tx).get(0)));
 
         assertThat(newer(berth).get(us.snapshot(), "bay")).isEqualTo(X);
     }
@@ -79,7 +82,8 @@ class UnknownFieldsTest extends TwoProcesses {
     @Test
     void aBuiltRecordIsAnEditUnlessItOverwrites() throws Exception {
         us.run(tx -> older(yard).put(tx, "a", new OldBox("X", 5)));
-        us.run(tx -> older(yard).put(tx, "a", new OldBox("X", older(yard).require(tx, "a").weight() + 1)));
+        us.run(tx -> older(yard)
+                .put(tx, "a", new OldBox("X", older(yard).require(tx, "a").weight() + 1)));
         assertThat(newer(yard).get(us.snapshot(), "a")).isEqualTo(new NewBox("X", 6, "class 3"));
 
         us.run(tx -> older(yard).overwrite(tx, "a", new OldBox("Z", 7)));

@@ -1,20 +1,22 @@
 package dev.hawser.testkit.objects;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hawser.AbortReason;
-import java.util.function.Consumer;
 import dev.hawser.Index;
-import java.util.List;
-import java.util.Map;
 import dev.hawser.MappingException;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
-import org.junit.jupiter.api.Test;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
 /** What does not fit its type gives an error that names the key and the cause, and harms nothing else. */
 class WrongTypesTest extends TwoProcesses {
     record Box(String number, int weight) {
@@ -120,7 +122,10 @@ class WrongTypesTest extends TwoProcesses {
     @Test
     void anUpdateOfAPlainValueIsAborted() throws Exception {
         us.run(tx -> yard.map("boxes", String.class).put(tx, "a", "empty"));
-        assertAborted(us.runAsync(tx -> boxes().update(tx, "a", Update.set("weight", 1))).join(), AbortReason.GUARD_FAILED);
+        assertAborted(
+                us.runAsync(tx -> boxes().update(tx, "a", Update.set("weight", 1)))
+                        .join(),
+                AbortReason.GUARD_FAILED);
     }
 
     @Test
@@ -141,7 +146,9 @@ class WrongTypesTest extends TwoProcesses {
                 () -> route.bays().remove("fore"),
                 () -> routes.keys(us.snapshot()).add("b"));
         for (Runnable change : changes) {
-            assertThatThrownBy(change::run).isInstanceOf(UnsupportedOperationException.class).hasMessageContaining("Change a copy");
+            assertThatThrownBy(change::run)
+                    .isInstanceOf(UnsupportedOperationException.class)
+                    .hasMessageContaining("Change a copy");
         }
     }
 
@@ -157,6 +164,8 @@ class WrongTypesTest extends TwoProcesses {
     }
 
     private void assertFails(Consumer<Transaction> body, String... parts) {
-        assertThatThrownBy(() -> us.run(body)).isInstanceOf(MappingException.class).hasMessageContainingAll(parts);
+        assertThatThrownBy(() -> us.run(body))
+                .isInstanceOf(MappingException.class)
+                .hasMessageContainingAll(parts);
     }
 }

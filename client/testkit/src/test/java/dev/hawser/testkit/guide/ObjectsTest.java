@@ -1,0 +1,93 @@
+package dev.hawser.testkit.guide;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Hawser;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import dev.hawser.testkit.TestCluster;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.TestInstance;
+
+/** Runs the samples of docs/objects.md. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ObjectsTest {
+    private final TestCluster cluster = TestCluster.start();
+    private final Hawser hawser = cluster.connect();
+    private Share share;
+
+    @BeforeEach
+    void createShare(TestInfo test) {
+        share = hawser.create(test.getTestMethod().orElseThrow().getName());
+    }
+
+    @AfterAll
+    void stop() {
+        hawser.close();
+        cluster.close();
+    }
+
+    @Test
+    void aRecordComesBackEqual() throws Exception {
+        record Call(String vessel, Instant eta, List<String> berths, Optional<BigDecimal> fee) {}
+
+        SharedMap<String, Call> calls = share.map("calls", Call.class);
+
+        Call call = new Call("Ada", Instant.EPOCH, List.of("north"), Optional.of(BigDecimal.TEN));
+        hawser.run(tx -> calls.put(tx, "1", call));
+        assertThat(calls.get(hawser.snapshot(), "1")).isEqualTo(call);
+    }
+
+    @Test
+    void ownersStayWithTheirBoxes() throws Exception {
+        record OldBox(String number, int weightKg) {}
+
+        record NewBox(String number, int weightKg, String owner) {
+            NewBox {
+                owner = Objects.requireNonNullElse(owner, "Harborline");
+            }
+        }
+
+        SharedMap<String, NewBox> newer = share.map("slots", NewBox.class);
+        hawser.run(tx -> {
+            newer.put(tx, "A-1", new NewBox("MSKU1", 1, "Acme"));
+            newer.put(tx, "A-2", new NewBox("MSKU2", 2, "Bolt"));
+        });
+
+        SharedMap<String, OldBox> slots = share.map("slots", OldBox.class);
+
+        // A swap. Each box was read, so it takes its own owner along.
+        hawser.run(tx -> {
+            OldBox first = slots.require(tx, "A-1");
+            slots.put(tx, "A-1", slots.require(tx, "A-2"));
+            slots.put(tx, "A-2", first);
+        });
+
+        // An edit. This box was built, so it keeps the owner that is stored under A-1.
+        hawser.run(tx ->
+                slots.put(tx, "A-1", new OldBox(slots.require(tx, "A-1").number(), 9_000)));
+
+        // A move with an edit. The box moves first, and is then edited where it has arrived.
+        hawser.run(tx -> {
+            slots.moveTo(tx, "A-1", slots, "B-7");
+            slots.put(tx, "B-7", new OldBox(slots.require(tx, "B-7").number(), 8_000));
+        });
+
+        // Another box altogether, which must not get the owner of the one that was there.
+        hawser.run(tx -> slots.overwrite(tx, "A-2", new OldBox("TGHU3", 4_000)));
+
+        assertThat(newer.entries(hawser.snapshot()))
+                .containsExactly(
+                        Map.entry("A-2", new NewBox("TGHU3", 4_000, "Harborline")),
+                        Map.entry("B-7", new NewBox("MSKU2", 8_000, "Bolt")));
+    }
+}
