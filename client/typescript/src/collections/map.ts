@@ -110,7 +110,7 @@ export class SharedMap<K, V> extends SharedCollection {
   changes(changes: Changes): EntryChange<K, V>[] {
     const valueIn = ({ copies }: Snapshot, key: Key) => {
       const object = get(copies.get(this.share)?.tree, key);
-      return object && decodeObject<V>(object);
+      return object && this.decode<V>({ key, object });
     };
     return Array.from(this.changed(changes), (key) => ({
       key: this.#decode(key),
@@ -124,12 +124,12 @@ export class SharedMap<K, V> extends SharedCollection {
    * process and in Java. An object that is changed and changed back has its old version again.
    */
   version(context: ReadContext, key: K): string | undefined {
-    return versionOf(context.reader(this.share).get(this.#encode(key)));
+    return versionOf(this.reader(context).get(this.#encode(key)));
   }
 
   /** Lets the transaction commit only if the entry has this version just before it, or for undefined, if there is none. */
   onlyIfVersion(tx: Transaction, key: K, version: string | undefined): void {
-    requireVersion(tx.writer(this.share), this.#encode(key), version);
+    requireVersion(this.writer(tx), this.#encode(key), version);
   }
 
   #encode(key: K): Key {

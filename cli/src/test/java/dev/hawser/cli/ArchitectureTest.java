@@ -98,8 +98,9 @@ class ArchitectureTest {
                 .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "clocks, randomness, threads, files or sockets",
                         access -> REAL_WORLD
-                                .matcher(access.getTarget().getFullName())
-                                .matches() && !isLookUpByIdentity(access)))
+                                        .matcher(access.getTarget().getFullName())
+                                        .matches()
+                                && !isLookUpByIdentity(access)))
                 .orShould()
                 .dependOnClassesThat()
                 .resideInAPackage(HOST)
@@ -147,7 +148,8 @@ class ArchitectureTest {
 
     /** Origins only asks whether a record is in its tables, and never iterates over them, so no answer depends on a hash. */
     private static boolean isLookUpByIdentity(JavaAccess<?> access) {
-        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.Origins$Identity") && access.getName().equals("identityHashCode");
+        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.Origins$Identity")
+                && access.getName().equals("identityHashCode");
     }
 
     private static void layer(String[] own, String[]... below) {
