@@ -18,6 +18,8 @@
         <include>README.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>deploy/grafana/**</include>
+        <include>deploy/prometheus/**</include>
       </includes>
     </fileSet>
     <fileSet>

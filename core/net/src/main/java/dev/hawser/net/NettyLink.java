@@ -9,6 +9,8 @@ import dev.hawser.net.channel.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,13 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         if (outbox.queuedBytes() > MAX_QUEUED_BYTES) {
             breakOff("the other end does not read what is sent");
         }
+    }
+
+    @Override
+    public String remoteAddress() {
+        return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
+                ? NetUtil.toSocketAddressString(address)
+                : Link.super.remoteAddress();
     }
 
     @Override

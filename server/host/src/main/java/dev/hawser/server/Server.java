@@ -118,12 +118,24 @@ public final class Server {
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES));
         replicas = self.store()
                 ? new LocalReplicas(
-                        control, openLogs(settings, world), tenants, loops(world, "store-", settings.storeLoops()))
+                        control,
+                        openLogs(settings, world),
+                        tenants,
+                        world.meters(),
+                        loops(world, "store-", settings.storeLoops()))
                 : null;
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
                 ? new Gateway(
-                        settings.gateway(), mesh, clock, leaders, catalog, authenticator, world.loop("hub"), lanes)
+                        settings.gateway(),
+                        mesh,
+                        clock,
+                        leaders,
+                        catalog,
+                        authenticator,
+                        world.meters(),
+                        world.loop("hub"),
+                        lanes)
                 : null;
         shutdown = new Shutdown(control, replicas, gateway, this::fallSilent);
     }

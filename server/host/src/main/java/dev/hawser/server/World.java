@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.admin.Usage;
+import dev.hawser.server.meters.Meters;
 
 /** All that a {@link Server} gets from outside. A real process and the simulation each provide one. */
 public interface World {
@@ -23,6 +24,11 @@ public interface World {
 
     /** Tells the mesh where a server is. Any loop may call it. */
     void locate(int server, String address);
+
+    /** Returns where measurements go as they are made. */
+    default Meters meters() {
+        return Meters.NONE;
+    }
 
     /** Measures the process. It is called on a loop that may block. */
     Usage usage();

@@ -17,6 +17,11 @@ public interface Link {
     /** Sends what it can without waiting, and closes. The listener hears nothing more. */
     void close();
 
+    /** Returns where the other end is, for people to read. */
+    default String remoteAddress() {
+        return "an unknown address";
+    }
+
     /** Hears what happens on a link. */
     interface Listener {
         void onMessage(byte[] message);

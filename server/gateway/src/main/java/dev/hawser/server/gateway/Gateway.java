@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
@@ -12,6 +13,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.sessions.Lane;
 import dev.hawser.server.gateway.sessions.Reception;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Leaders;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** Serves processes: one hub that follows groups, and one lane of sessions on each of some loops. */
 public final class Gateway {
@@ -41,6 +44,7 @@ public final class Gateway {
             Leaders leaders,
             Catalog catalog,
             Authenticator authenticator,
+            Meters meters,
             Loop hubLoop,
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
@@ -55,6 +59,8 @@ public final class Gateway {
                 leaders,
                 catalog,
                 authenticator,
+                meters,
+                new AccessLog(LoggerFactory.getLogger(AccessLog.class), meters, hubLoop::nowMicros),
                 hub,
                 reception,
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),

@@ -21,6 +21,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToGroup;
@@ -61,7 +62,8 @@ final class Scene implements Mesh {
 
     Scene(GatewaySettings settings) {
         clock.witness(START);
-        gateway = new Gateway(settings, this, clock, leaders, catalog, this::authenticate, loop, List.of(loop));
+        gateway = new Gateway(
+                settings, this, clock, leaders, catalog, this::authenticate, Meters.NONE, loop, List.of(loop));
         gateway.start();
         settle();
     }

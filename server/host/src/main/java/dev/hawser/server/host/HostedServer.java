@@ -10,12 +10,14 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
+import dev.hawser.server.host.monitor.LiveMeters;
 import dev.hawser.server.host.monitor.Monitor;
 import dev.hawser.server.host.monitor.ServerMetrics;
 import dev.hawser.server.host.port.Lanes;
 import dev.hawser.server.host.port.Port;
 import dev.hawser.server.host.security.JwtAuthenticator;
 import dev.hawser.server.host.security.ServerTls;
+import dev.hawser.server.meters.Meters;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,7 +78,9 @@ public final class HostedServer {
         Authenticator authenticator =
                 security == null ? Authenticator.ALLOW_ALL : keep(opened, new JwtAuthenticator(security, secret));
         FileDisk disk = keep(opened, FileDisk.lock(config.data()));
-        RealWorld world = keep(opened, new RealWorld(config, disk, tls, onFailure));
+        LiveMeters meters = config.monitor() == null ? null : new LiveMeters();
+        RealWorld world =
+                keep(opened, new RealWorld(config, disk, meters == null ? Meters.NONE : meters, tls, onFailure));
         Server server = Server.start(settings(config), world, authenticator);
         started.complete(server);
         keep(opened, () -> await(server.halt()));
@@ -87,8 +91,9 @@ public final class HostedServer {
         if (tls != null) {
             warnOfExpiry(tls.expiry(), world.networkLoop());
         }
-        if (config.monitor() != null) {
-            var metrics = new ServerMetrics(server, port, world.mesh().counters(), world.loops(), config.data());
+        if (config.monitor() != null && meters != null) {
+            var metrics =
+                    new ServerMetrics(server, meters, port, world.mesh().counters(), world.loops(), config.data());
             keep(opened, metrics);
             if (tls != null) {
                 metrics.showCertificate(tls.expiry());

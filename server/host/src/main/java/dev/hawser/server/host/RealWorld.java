@@ -12,7 +12,9 @@ import dev.hawser.server.World;
 import dev.hawser.server.admin.Usage;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.mesh.NettyMesh;
+import dev.hawser.server.host.monitor.TimedDisk;
 import dev.hawser.server.host.security.ServerTls;
+import dev.hawser.server.meters.Meters;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -33,14 +35,16 @@ final class RealWorld implements World, AutoCloseable {
 
     private final int server;
     private final Disk disk;
+    private final Meters meters;
     private final Consumer<Throwable> onFailure;
     private final Map<String, NettyLoop> loops = new LinkedHashMap<>();
     private final NettyLoop networkLoop;
     private final NettyMesh mesh;
 
-    RealWorld(ServerConfig config, Disk disk, @Nullable ServerTls tls, Consumer<Throwable> onFailure) {
+    RealWorld(ServerConfig config, Disk disk, Meters meters, @Nullable ServerTls tls, Consumer<Throwable> onFailure) {
         this.server = config.id();
-        this.disk = disk;
+        this.disk = new TimedDisk(disk, meters);
+        this.meters = meters;
         this.onFailure = onFailure;
         this.networkLoop = newLoop("network");
         this.mesh = new NettyMesh(config, networkLoop, tls);
@@ -90,6 +94,11 @@ final class RealWorld implements World, AutoCloseable {
     @Override
     public Disk disk() {
         return disk;
+    }
+
+    @Override
+    public Meters meters() {
+        return meters;
     }
 
     @Override

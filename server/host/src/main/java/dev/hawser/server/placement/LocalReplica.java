@@ -8,6 +8,7 @@ import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicaStatus.Role;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.meters.Meters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,14 +32,16 @@ final class LocalReplica {
     private volatile boolean inStep;
     private volatile boolean farBehind;
 
-    LocalReplica(Control control, ReplicaHost host, Tenant.Factory tenants, GroupEntry group, Loop loop) {
+    LocalReplica(
+            Control control, ReplicaHost host, Tenant.Factory tenants, Meters meters, GroupEntry group, Loop loop) {
         this.loop = loop;
         self = control.self();
         meantToLead = group.preferredLeader() == self;
         loop.execute(() -> {
             Tenant tenant = tenants.create(group, loop);
-            Replica replica = host.start(group.number(), group.founders(), !group.led(), loop, tenant.machine());
-            tenant.start(replica);
+            var rounds = new RoundTimer(tenant.machine(), loop, meters);
+            Replica replica = host.start(group.number(), group.founders(), !group.led(), loop, rounds);
+            tenant.start(rounds.timing(replica));
             steward.complete(new Steward(control, group.number(), loop, tenant, replica, this::onStatus));
         });
     }

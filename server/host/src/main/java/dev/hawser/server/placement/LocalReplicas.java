@@ -6,6 +6,7 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.meters.Meters;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ public final class LocalReplicas {
     private final Control control;
     private final ReplicaHost host;
     private final Tenant.Factory tenants;
+    private final Meters meters;
     private final List<Loop> storeLoops;
     private final Set<Integer> unstartedOnDisk;
     private final Map<Integer, LocalReplica> running = new TreeMap<>();
@@ -37,10 +39,12 @@ public final class LocalReplicas {
 
     private boolean stopping;
 
-    public LocalReplicas(Control control, ReplicaHost host, Tenant.Factory tenants, List<Loop> storeLoops) {
+    public LocalReplicas(
+            Control control, ReplicaHost host, Tenant.Factory tenants, Meters meters, List<Loop> storeLoops) {
         this.control = control;
         this.host = host;
         this.tenants = tenants;
+        this.meters = meters;
         this.storeLoops = storeLoops;
         unstartedOnDisk = new TreeSet<>(host.groupsOnDisk());
     }
@@ -66,7 +70,7 @@ public final class LocalReplicas {
                 replica.discarding.run(control.client()::refresh, fresh -> discardIfUnwanted(number, replica, fresh));
             }
         } else if (unstartedOnDisk.remove(number) || holder) {
-            running.put(number, new LocalReplica(control, host, tenants, group, loopFor(group)));
+            running.put(number, new LocalReplica(control, host, tenants, meters, group, loopFor(group)));
         } else if (group.leaving().contains(control.self())) {
             releasing.run(answer -> control.client().submit(new Command.Release(number, control.self()), answer));
         }

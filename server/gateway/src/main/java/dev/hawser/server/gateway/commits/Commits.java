@@ -18,6 +18,7 @@ import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
@@ -46,11 +47,14 @@ public final class Commits {
     private final Routes routes;
     private final Turns turns;
     private final Counts counts;
+    private final Meters meters;
     private final Budget budget;
     private final Map<AttemptId, InFlight> inFlight = new LinkedHashMap<>();
     private final Map<Integer, GroupLoad> loads = new HashMap<>();
 
-    public Commits(GatewaySettings settings, Routes routes, Turns turns, Counts counts, MemoryBudget memory) {
+    public Commits(
+            GatewaySettings settings, Routes routes, Turns turns, Counts counts, MemoryBudget memory, Meters meters) {
+        this.meters = meters;
         this.routes = routes;
         this.turns = turns;
         this.counts = counts;
@@ -94,6 +98,7 @@ public final class Commits {
         List<Request> requests = requests(split, rank, bytes);
         var flight = new InFlight(
                 attempt, rank, heldBytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
+        flight.takenAtMicros = routes.loop().nowMicros();
         inFlight.put(id, flight);
         sendIfAllAreLed(flight);
     }
@@ -168,6 +173,7 @@ public final class Commits {
     private void commit(InFlight flight, long time) {
         forget(flight);
         counts.committed++;
+        meters.time(Meters.Timing.GATEWAY_COMMIT, routes.loop().nowMicros() - flight.takenAtMicros);
         var verdict = new Committed(flight.id.id(), flight.id.number(), time);
         // A read-only attempt commits at its snapshot, a time that is the process's own and must go no further.
         if (flight.writes) {

@@ -30,6 +30,8 @@ final class InFlight {
     /** What to do about the attempt's turn once there is a verdict. */
     final Runnable afterVerdict;
 
+    long takenAtMicros;
+
     /** Whether any group has been sent it. Until then it can still be refused. */
     boolean sent;
 

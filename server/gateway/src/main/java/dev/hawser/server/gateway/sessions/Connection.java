@@ -36,12 +36,14 @@ final class Connection implements Link.Listener {
     private static final long HELLO_PATIENCE_MICROS = Micros.ofSeconds(5);
 
     private final long number;
+    private final String address;
     private final Services services;
     private final Throttle throttle;
     private final Outlet outlet;
     private final Consumer<Connection> onClosed;
     private boolean greeted;
     private boolean entered;
+    private @Nullable Identity firstIdentity;
     private @Nullable Session session;
     private List<String> gatewaysTold = List.of();
     private boolean closed;
@@ -51,6 +53,7 @@ final class Connection implements Link.Listener {
 
     Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
         this.number = number;
+        this.address = link.remoteAddress();
         this.services = services;
         this.throttle = new Throttle(link);
         this.onClosed = onClosed;
@@ -139,6 +142,7 @@ final class Connection implements Link.Listener {
     }
 
     private void findShares(Hello hello, Identity identity) {
+        firstIdentity = identity;
         if (hello.shares().isEmpty()) {
             welcome(hello, identity, List.of());
         } else {
@@ -160,7 +164,7 @@ final class Connection implements Link.Listener {
         gatewaysTold = catalog.gateways();
         outlet.send(new Welcome(
                 catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
-        session = new Session(services, outlet, identity, hello, shares, this::dismiss);
+        session = new Session(services, outlet, address, identity, hello, shares, this::dismiss);
     }
 
     private <T> Answer<T> whileOpen(Consumer<T> nextStep) {
@@ -227,6 +231,7 @@ final class Connection implements Link.Listener {
     void dismiss(Problem problem) {
         if (!closed) {
             LOG.debug("Session {} is ended: {}", number, problem);
+            services.accessLog().onRefused(firstIdentity, address, problem);
             outlet.send(new Goodbye(problem));
             close();
         }

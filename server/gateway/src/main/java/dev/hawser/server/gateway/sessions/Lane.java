@@ -10,6 +10,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
@@ -20,6 +21,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -57,6 +59,8 @@ public final class Lane {
             Leaders leaders,
             Catalog catalog,
             Authenticator authenticator,
+            Meters meters,
+            AccessLog accessLog,
             Hub hub,
             Reception reception,
             MemoryBudget memory,
@@ -78,9 +82,10 @@ public final class Lane {
                 shared.reception,
                 shared.catalog,
                 shared.authenticator,
+                shared.accessLog,
                 routes,
                 new Pacer(loop, shared.settings.beatMicros()),
-                new Commits(shared.settings, routes, turns, counts, shared.memory),
+                new Commits(shared.settings, routes, turns, counts, shared.memory, shared.meters),
                 turns,
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),

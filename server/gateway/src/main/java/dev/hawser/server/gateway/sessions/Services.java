@@ -6,6 +6,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -25,6 +26,7 @@ record Services(
         Reception reception,
         Catalog catalog,
         Authenticator authenticator,
+        AccessLog accessLog,
         Routes routes,
         Pacer pacer,
         Commits commits,

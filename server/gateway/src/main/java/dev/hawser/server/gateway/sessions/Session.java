@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Session implements Caller {
     private final Services services;
     private final Outlet outlet;
+    private final String address;
     private final Consumer<Problem> dismiss;
     private final FrameStream frames;
     private final Committer committer;
@@ -48,12 +49,14 @@ final class Session implements Caller {
     Session(
             Services services,
             Outlet outlet,
+            String address,
             Identity identity,
             ToGateway.Hello hello,
             List<ShareEntry> shares,
             Consumer<Problem> dismiss) {
         this.services = services;
         this.outlet = outlet;
+        this.address = address;
         this.identity = identity;
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
@@ -101,6 +104,9 @@ final class Session implements Caller {
             nextToken = renew.token();
             renewNext();
         } else {
+            if (message instanceof ToGateway.Admin admin && identity.isAdmin()) {
+                services.accessLog().onAdminCommand(identity, address, admin.command(), admin.arguments());
+            }
             requests.take(message, bytes);
         }
     }
@@ -232,6 +238,11 @@ final class Session implements Caller {
 
     @Override
     public void send(ToProcess message) {
+        if (message instanceof ToProcess.Failed failed) {
+            services.accessLog().onRefused(identity, address, failed.problem());
+        } else if (message instanceof ToProcess.Refused refused) {
+            services.accessLog().onRefused(identity, address, refused.problem());
+        }
         outlet.send(message);
     }
 

@@ -34,6 +34,7 @@ final class ReportMeters {
             return;
         }
         gauge("hawser.disk.failed", Tags.empty(), report.diskFailure() == null ? 0 : 1);
+        gauge("hawser.disk.hangs", Tags.empty(), report.diskHangs() ? 1 : 0);
         report.replicas().forEach(this::showReplica);
         if (report.gateway() != null) {
             showGateway(report.gateway());
@@ -45,8 +46,10 @@ final class ReportMeters {
         ReplicaStatus status = replica.status();
         gauge("hawser.group.leading", group, status.role() == ReplicaStatus.Role.LEADER ? 1 : 0);
         gauge("hawser.group.rejoining", group, status.role() == ReplicaStatus.Role.REJOINING ? 1 : 0);
+        gauge("hawser.group.incomplete", group, status.incomplete() ? 1 : 0);
         gauge("hawser.group.term", group, status.term());
         gauge("hawser.group.applied.index", group, (double) status.appliedIndex());
+        gauge("hawser.group.overdue.index", group, (double) replica.overdueIndex());
         GroupReport store = replica.store();
         if (store != null) {
             gauge("hawser.group.shares", group, store.shares());

@@ -12,7 +12,6 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,17 +21,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
-/** A server's meters. All are read when scraped, so the commit path pays nothing for them. */
+/** A server's meters. All but the {@link LiveMeters} are read when scraped, so the commit path pays nothing for them. */
 public final class ServerMetrics implements AutoCloseable {
     private static final int REPORT_TIMEOUT_SECONDS = 3;
 
     private final Server server;
-    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final PrometheusMeterRegistry registry;
     private final JvmGcMetrics collections = new JvmGcMetrics();
-    private final ReportMeters reported = new ReportMeters(registry);
+    private final ReportMeters reported;
 
-    public ServerMetrics(Server server, Port port, MeshCounters mesh, Map<String, NettyLoop> loops, Path data) {
+    public ServerMetrics(
+            Server server, LiveMeters live, Port port, MeshCounters mesh, Map<String, NettyLoop> loops, Path data) {
         this.server = server;
+        this.registry = live.registry();
+        this.reported = new ReportMeters(registry);
         Stream.of(
                         collections,
                         new JvmMemoryMetrics(),

@@ -1,0 +1,98 @@
+package dev.hawser.server.placement;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.server.meters.Meters;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Stands between a tenant and its replica, and times each command from its proposal until it is applied. A leader
+ * applies exactly what it proposes, in order, so a queue of times is enough. It belongs to the replica's loop.
+ */
+final class RoundTimer implements StateMachine {
+    private final StateMachine machine;
+    private final Loop loop;
+    private final Meters meters;
+    private final Queue<Long> proposedAtMicros = new ArrayDeque<>();
+    private boolean leading;
+
+    RoundTimer(StateMachine machine, Loop loop, Meters meters) {
+        this.machine = machine;
+        this.loop = loop;
+        this.meters = meters;
+    }
+
+    /** Returns the replica through which the tenant must propose. */
+    Replica timing(Replica replica) {
+        return new Replica() {
+            @Override
+            public void propose(byte[] command) {
+                if (leading) {
+                    proposedAtMicros.add(loop.nowMicros());
+                }
+                replica.propose(command);
+            }
+
+            @Override
+            public void handOver(int server) {
+                replica.handOver(server);
+            }
+
+            @Override
+            public void moveTowards(List<Integer> voters) {
+                replica.moveTowards(voters);
+            }
+
+            @Override
+            public void forceRejoin() {
+                replica.forceRejoin();
+            }
+
+            @Override
+            public ReplicaStatus status() {
+                return replica.status();
+            }
+
+            @Override
+            public void discard() {
+                replica.discard();
+            }
+        };
+    }
+
+    @Override
+    public void apply(long index, byte[] command) {
+        Long startMicros = proposedAtMicros.poll();
+        if (startMicros != null) {
+            meters.time(Meters.Timing.REPLICATION_ROUND, loop.nowMicros() - startMicros);
+        }
+        machine.apply(index, command);
+    }
+
+    @Override
+    public Checkpoint checkpoint() {
+        return machine.checkpoint();
+    }
+
+    @Override
+    public Restore restore() {
+        return machine.restore();
+    }
+
+    @Override
+    public void onLead(int term) {
+        leading = true;
+        machine.onLead(term);
+    }
+
+    @Override
+    public void onFollow() {
+        leading = false;
+        proposedAtMicros.clear();
+        machine.onFollow();
+    }
+}
