@@ -14,9 +14,19 @@ export type AbortReason = 'conflict' | 'guardFailed' | 'outOfBounds' | 'nothingC
  * - `tooLate`: its body took most of its deadline, or the deadline was too short for it to be sent at all.
  * - `staleView`: this process's view stood still or lagged, so it had no snapshot that was recent enough.
  * - `slowLink`: round trips to the gateway take too long for its deadline.
+ * - `clusterFull`: it would grow the data, and some server's memory is full. Reads and deletes go on.
  */
 export type RefusalReason =
-  'unavailable' | 'overloaded' | 'tooLate' | 'staleView' | 'slowLink' | 'denied' | 'tooLarge' | 'invalid' | 'closed';
+  | 'unavailable'
+  | 'overloaded'
+  | 'tooLate'
+  | 'staleView'
+  | 'slowLink'
+  | 'clusterFull'
+  | 'denied'
+  | 'tooLarge'
+  | 'invalid'
+  | 'closed';
 
 export interface Committed<T> {
   readonly status: 'committed';

@@ -4,6 +4,7 @@ import { ScriptedGateway } from './support/scripted-gateway.js';
 
 const SUBMIT = 5;
 const ABANDONED = 4;
+const CLUSTER_FULL = 11;
 
 async function yardWithRewrites() {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
@@ -121,4 +122,14 @@ test('an attempt that a group did not get in time is no conflict', async () => {
   await pass(500);
 
   expect(await outcome).toMatchObject({ status: 'refused', reason: 'unavailable' });
+});
+
+test('a full cluster is named, and the body is not run again', async () => {
+  const { gateway, rewrite, submits } = await yardWithRewrites();
+  const { id, outcome } = rewrite({});
+  await vi.advanceTimersByTimeAsync(1);
+  await gateway.deny(id, 'slot', 7, CLUSTER_FULL);
+
+  expect(await outcome).toMatchObject({ status: 'refused', reason: 'clusterFull' });
+  expect(submits()).toBe(1);
 });

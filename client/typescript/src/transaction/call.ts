@@ -200,6 +200,11 @@ export class Call<T> {
         return refused('tooLarge', `${describeKey(denial.key)} would grow past 1 MiB. Split it into several objects.`);
       case 'tooMuchWork':
         return refused('tooLarge', 'Its moves in lists, updates or guards go through too much data. Split the work.');
+      case 'clusterFull':
+        return refused(
+          'clusterFull',
+          "It would grow the data, and a server's memory is full. Delete some data, or ask the operator for more room.",
+        );
       case 'idUnusable':
       case 'impossibleTime':
         return refused('invalid', 'Its id has been used, or is not from this time. Run it with a new id.');

@@ -26,6 +26,7 @@ const DENIALS = [
   'idUnusable',
   'impossibleTime',
   'tooMuchWork',
+  'clusterFull',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
 const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;

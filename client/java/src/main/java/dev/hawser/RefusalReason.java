@@ -12,6 +12,8 @@ public enum RefusalReason {
     STALE_VIEW,
     /** Round trips to the gateway take too long for its deadline. */
     SLOW_LINK,
+    /** It would grow the data, and some server's memory is full. Reads, deletes and writes that need no more room go on. */
+    CLUSTER_FULL,
     /** The token does not grant what it needs. */
     DENIED,
     /** It, or one of its objects, is over the size limit. */

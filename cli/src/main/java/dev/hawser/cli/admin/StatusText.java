@@ -47,7 +47,17 @@ final class StatusText {
 
     private static Table servers(ClusterStatus status) {
         var table = new Table(
-                "SERVER", "ADDRESS", "ROLES", "ZONE", "STATE", "REPLICAS", "LEADS", "SESSIONS", "CPU", "LIVE HEAP");
+                "SERVER",
+                "ADDRESS",
+                "ROLES",
+                "ZONE",
+                "STATE",
+                "REPLICAS",
+                "LEADS",
+                "SESSIONS",
+                "CPU",
+                "LIVE HEAP",
+                "DATA");
         for (ServerStatus server : status.servers()) {
             String health = !server.up() ? "DOWN" : server.ready() ? "ready" : "not ready";
             GatewayReport gateway = server.gateway();
@@ -61,7 +71,8 @@ final class StatusText {
                     server.leads(),
                     gateway == null ? "-" : gateway.sessions(),
                     server.up() ? seconds(server.cpuMicros()) : "-",
-                    server.up() ? (server.liveHeapBytes() >> 20) + " MB" : "-");
+                    server.up() ? (server.liveHeapBytes() >> 20) + " MB" : "-",
+                    server.up() ? 100 * server.dataBytes() / server.heapBytes() + "%" : "-");
         }
         return table;
     }

@@ -24,6 +24,7 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.ClusterClock;
@@ -77,15 +78,18 @@ public final class Server {
     private final @Nullable LocalReplicas replicas;
     private final @Nullable Gateway gateway;
     private final Shutdown shutdown;
+    private final Heap heap;
     private final DiskWatch diskWatch = new DiskWatch();
     private final List<Timer> timers = new ArrayList<>();
 
     private volatile @Nullable String logFailure;
     private volatile boolean diskHangs;
     private volatile boolean ready;
+    private Heap.Level heapLevel = Heap.Level.ROOMY;
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         Member self = settings.self();
+        heap = new Heap(settings.heapBytes(), self.gateway());
         mesh = new Bypasses(world.mesh());
         loop = world.loop("control");
         Loop chores = diskWatch.watch(world.loop("disk-chores"));
@@ -115,7 +119,8 @@ public final class Server {
                 leaders,
                 catalog,
                 settings.store(),
-                new MemoryBudget(MemoryBudget.DEFAULT_BYTES));
+                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                heap);
         replicas = self.store()
                 ? new LocalReplicas(
                         control,
@@ -246,6 +251,7 @@ public final class Server {
         }
         Directory directory = control.copy().latest();
         watchDisk();
+        watchHeap();
         ready = isDiskWorking()
                 && directory != null
                 && membership.isMember()
@@ -256,9 +262,10 @@ public final class Server {
     private Heartbeats.Fitness fitness() {
         boolean takesProcesses = gateway != null && isReady();
         int processes = gateway == null ? 0 : gateway.processes();
+        boolean full = heapLevel == Heap.Level.FULL;
         return replicas == null || shutdown.hasBegun() || !isDiskWorking()
-                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, processes)
-                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, processes);
+                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, processes, full)
+                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, processes, full);
     }
 
     private void watchDisk() {
@@ -269,6 +276,20 @@ public final class Server {
             LOG.info("The disk answers again");
         }
         diskHangs = hangs;
+    }
+
+    private void watchHeap() {
+        heap.noteGateway(gateway == null ? 0 : gateway.dataBytes());
+        Heap.Report report = heap.report();
+        if (report.level() != heapLevel) {
+            heapLevel = report.level();
+            if (heapLevel == Heap.Level.ROOMY) {
+                LOG.info("The heap has room for more data again");
+            } else {
+                LOG.warn("Memory is short: {}", report.describe(control.self()));
+            }
+        }
+        heap.setClusterFull(heapLevel == Heap.Level.FULL || control.liveness().isAnyFull());
     }
 
     private boolean isDiskWorking() {
@@ -299,6 +320,7 @@ public final class Server {
                                 control.copy().version(),
                                 diskFailure(),
                                 diskHangs,
+                                heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 gatewayReport.orElse(null)));
     }

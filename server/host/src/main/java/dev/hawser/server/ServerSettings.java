@@ -14,6 +14,7 @@ import java.util.List;
  * @param seeds servers to learn the directory from, which the mesh knows how to reach
  * @param storeLoops how many loops the replicas are spread over
  * @param lanes how many loops serve sessions
+ * @param heapBytes the size of its heap, which limits the data
  */
 public record ServerSettings(
         Member self,
@@ -22,7 +23,8 @@ public record ServerSettings(
         int lanes,
         ReplicationSettings replication,
         StoreSettings store,
-        GatewaySettings gateway) {
+        GatewaySettings gateway,
+        long heapBytes) {
 
     /** A loop that takes no work for so long hangs, and a replica that lacks what was committed so long ago is far behind. */
     public static final long STALL_MICROS = Micros.ofSeconds(5);
@@ -36,22 +38,27 @@ public record ServerSettings(
                 1,
                 ReplicationSettings.defaults(),
                 StoreSettings.DEFAULT,
-                GatewaySettings.DEFAULT);
+                GatewaySettings.DEFAULT,
+                Long.MAX_VALUE);
     }
 
     public ServerSettings withLoops(int storeLoops, int lanes) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withReplication(ReplicationSettings replication) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withStore(StoreSettings store) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withGateway(GatewaySettings gateway) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway);
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
+    }
+
+    public ServerSettings withHeap(long heapBytes) {
+        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
     }
 }

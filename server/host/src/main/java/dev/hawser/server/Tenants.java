@@ -7,6 +7,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.group.DirectoryMachine;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
@@ -28,7 +29,8 @@ record Tenants(
         Leaders leaders,
         Roster roster,
         StoreSettings settings,
-        MemoryBudget memory)
+        MemoryBudget memory,
+        Heap heap)
         implements Tenant.Factory {
 
     @Override
@@ -36,7 +38,7 @@ record Tenants(
         return group.number() == Directory.GROUP
                 ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy()))
                 : new OfStore(new StoreGroup(
-                        group.number(), group.bornAfter(), loop, mesh, clock, leaders, roster, settings, memory));
+                        group.number(), group.bornAfter(), loop, mesh, clock, leaders, roster, settings, memory, heap));
     }
 
     private record OfDirectory(DirectoryMachine machine) implements Tenant {

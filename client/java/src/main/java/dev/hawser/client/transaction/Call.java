@@ -251,6 +251,10 @@ final class Call {
                 refused(
                         RefusalReason.TOO_LARGE,
                         "Its moves in lists, its updates or its guards go through too much data at once. Split it into several transactions.");
+            case CLUSTER_FULL ->
+                refused(
+                        RefusalReason.CLUSTER_FULL,
+                        "It would grow the data, and a server's memory is full. Delete some data, or ask the operator for more room.");
             case ID_UNUSABLE ->
                 refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
             default ->

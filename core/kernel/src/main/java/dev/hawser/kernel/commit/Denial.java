@@ -32,7 +32,9 @@ public record Denial(Reason reason, int share, Key key) {
         /** Its snapshot or its birth lies in the future. */
         IMPOSSIBLE_TIME(false),
         /** Its places in lists, its patches or its guards would rewrite or search more than one commit may. */
-        TOO_MUCH_WORK(false);
+        TOO_MUCH_WORK(false),
+        /** It would grow the data, and some server's heap has no room for more. */
+        CLUSTER_FULL(false);
 
         private final boolean worthRetrying;
 

@@ -30,6 +30,7 @@ public sealed interface ToServer extends Message {
      * @param fitToLead the groups in which it is a voter that has caught up
      * @param takesProcesses whether it is a gateway that is ready
      * @param processes how many it serves
+     * @param full whether its heap has no room for more data
      */
     record Alive(
             long cluster,
@@ -38,7 +39,8 @@ public sealed interface ToServer extends Message {
             boolean takesReplicas,
             List<Integer> fitToLead,
             boolean takesProcesses,
-            int processes)
+            int processes,
+            boolean full)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -49,7 +51,8 @@ public sealed interface ToServer extends Message {
                     .writeBoolean(takesReplicas)
                     .writeInts(fitToLead)
                     .writeBoolean(takesProcesses)
-                    .writeVarint(processes);
+                    .writeVarint(processes)
+                    .writeBoolean(full);
         }
     }
 
@@ -146,7 +149,8 @@ public sealed interface ToServer extends Message {
                         in.readBoolean(),
                         in.readList(ByteReader::readInt),
                         in.readBoolean(),
-                        in.readInt());
+                        in.readInt(),
+                        in.readBoolean());
             case 3 -> new AskDirectory(in.readInt());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

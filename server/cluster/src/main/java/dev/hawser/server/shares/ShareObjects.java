@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * write is enough to validate a read, and to work out the net change since any view.
  */
 public final class ShareObjects {
+    /** The headers of its arrays and records, and its part of the tree, with references of eight bytes. */
+    private static final int HELD_BYTES_PER_ENTRY = 80;
+
+    /** A collector gives a large array whole regions of the heap, and may waste as much again. */
+    private static final int LARGE_OBJECT_BYTES = 128 << 10;
+
     private final TreeEditor<Stored> objects = new TreeEditor<>(Stored::time);
     private final TreeEditor<Long> deleteTimes = new TreeEditor<>(Long::longValue);
     /** The same deletes under keys that start with their time, so that the old are found at once. */
@@ -26,6 +32,20 @@ public final class ShareObjects {
     private long lastWrite;
     private long horizon;
     private int largestBytes;
+    private long heldBytes;
+
+    /** Returns about how much of the heap an object takes in a share, or 0 for none. */
+    public static long heldBytes(Key key, byte @Nullable [] object) {
+        if (object == null) {
+            return 0;
+        }
+        return HELD_BYTES_PER_ENTRY + key.length() + (object.length > LARGE_OBJECT_BYTES ? 2L : 1L) * object.length;
+    }
+
+    /** Returns about how much of the heap its objects and remembered deletes take. */
+    public long heldBytes() {
+        return heldBytes;
+    }
 
     public @Nullable Stored get(Key key) {
         return objects.get(key);
@@ -60,19 +80,21 @@ public final class ShareObjects {
         lastWrite = Math.max(lastWrite, time);
         Key key = change.key();
         if (change instanceof Change.Delete) {
-            boolean present = objects.remove(key) != null;
-            if (present) {
+            Stored removed = objects.remove(key);
+            if (removed != null) {
+                heldBytes -= heldBytes(key, removed.object());
                 rememberDelete(key, time);
             }
-            return present;
+            return removed != null;
         }
         objects.update(key, before -> {
             if (before == null) {
                 forgetDelete(key);
-                return stored(time, Objects.requireNonNull(change.applyTo(null)));
+                return stored(key, time, Objects.requireNonNull(change.applyTo(null)));
             }
+            heldBytes -= heldBytes(key, before.object());
             // Adds that commute can be applied out of time order.
-            return stored(Math.max(time, before.time()), Objects.requireNonNull(change.applyTo(before.object())));
+            return stored(key, Math.max(time, before.time()), Objects.requireNonNull(change.applyTo(before.object())));
         });
         return true;
     }
@@ -128,19 +150,21 @@ public final class ShareObjects {
             Key key = Key.read(chunk);
             long time = chunk.readVarint();
             if (chunk.readBoolean()) {
-                objects.put(key, stored(time, chunk.readBytes()));
+                objects.put(key, stored(key, time, chunk.readBytes()));
             } else {
                 rememberDelete(key, time);
             }
         }
     }
 
-    private Stored stored(long time, byte[] object) {
+    private Stored stored(Key key, long time, byte[] object) {
+        heldBytes += heldBytes(key, object);
         largestBytes = Math.max(largestBytes, object.length);
         return new Stored(time, object);
     }
 
     private void rememberDelete(Key key, long time) {
+        heldBytes += heldBytesOfDelete(key);
         deleteTimes.put(key, time);
         deletesByTime.put(timeFirst(time, key), key);
     }
@@ -150,8 +174,14 @@ public final class ShareObjects {
         if (time == null) {
             return 0;
         }
+        heldBytes -= heldBytesOfDelete(key);
         deletesByTime.remove(timeFirst(time, key));
         return time;
+    }
+
+    /** A delete is in two trees, and the second has its key twice. */
+    private static long heldBytesOfDelete(Key key) {
+        return 2L * HELD_BYTES_PER_ENTRY + 3L * key.length();
     }
 
     private static Key timeFirst(long time, Key key) {

@@ -87,6 +87,11 @@ public final class Gateway {
         return reception.whyClosed() == null;
     }
 
+    /** Returns about how much of the heap its copies of shares take. Any thread may call it. */
+    public long dataBytes() {
+        return hub.baseBytes();
+    }
+
     /** Returns how many processes have their main session here. Any thread may call it. */
     public int processes() {
         return reception.processes();

@@ -41,6 +41,8 @@ public record ClusterStatus(
             int leads,
             long cpuMicros,
             long liveHeapBytes,
+            long dataBytes,
+            long heapBytes,
             @Nullable GatewayReport gateway) {}
 
     /**

@@ -1,6 +1,7 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.ReplicaReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,5 +20,6 @@ public record ServerReport(
         long directoryVersion,
         @Nullable String diskFailure,
         boolean diskHangs,
+        Heap.Report heap,
         List<ReplicaReport> replicas,
         @Nullable GatewayReport gateway) {}

@@ -11,6 +11,7 @@ import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Planner;
 import dev.hawser.server.store.GroupReport;
 import java.util.ArrayList;
@@ -85,6 +86,9 @@ final class StatusDigest {
                 problems.add("the disk of server %d hangs. Check it, and restart no other server meanwhile"
                         .formatted(server.id()));
             }
+            if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {
+                problems.add(reply.report().heap().describe(server.id()));
+            }
             List<Integer> behind = groups.stream()
                     .filter(group -> group.isFarBehind(server.id()))
                     .map(group -> group.entry.number())
@@ -127,6 +131,8 @@ final class StatusDigest {
                         .count(),
                 reply == null ? 0 : reply.usage().cpuMicros(),
                 reply == null ? 0 : reply.usage().liveHeapBytes(),
+                reply == null ? 0 : reply.report().heap().dataBytes(),
+                reply == null ? 0 : reply.report().heap().heapBytes(),
                 reply == null ? null : reply.report().gateway());
     }
 

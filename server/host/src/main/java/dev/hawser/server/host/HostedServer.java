@@ -117,6 +117,7 @@ public final class HostedServer {
                 config.seeds().keySet().stream().filter(id -> id != config.id()).toList();
         return ServerSettings.of(config.member(), seeds)
                 .withLoops(config.storeThreads(), config.gatewayThreads())
+                .withHeap(Runtime.getRuntime().maxMemory())
                 .withStore(config.tuning().store())
                 .withGateway(config.tuning().gateway());
     }

@@ -3,6 +3,7 @@ package dev.hawser.server.store;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
@@ -23,7 +24,8 @@ public record GroupContext(
         Leaders leaders,
         Roster roster,
         StoreSettings settings,
-        MemoryBudget memory) {
+        MemoryBudget memory,
+        Heap heap) {
     public long nowMicros() {
         return loop.nowMicros();
     }

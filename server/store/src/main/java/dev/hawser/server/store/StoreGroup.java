@@ -9,6 +9,7 @@ import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** This server's replica of one group of shares. All methods are called on the group's loop. */
 public final class StoreGroup {
     private static final int REPORT_LIMIT = 10;
+    private static final long COUNT_DATA_PERIOD_MICROS = Micros.ofMillis(100);
     private static final long NOTICEABLE_DOUBT_MICROS = Micros.ofMillis(500);
     private static final long TIDY_PERIOD_MICROS = Micros.ofSeconds(1);
 
@@ -43,6 +45,7 @@ public final class StoreGroup {
     private @Nullable Timer tidying;
     private long commits;
     private long denials;
+    private long countDataAtMicros = Long.MIN_VALUE;
 
     /** Makes a replica of a group that takes only ids born after the given time. */
     public StoreGroup(
@@ -54,10 +57,11 @@ public final class StoreGroup {
             Leaders leaders,
             Roster roster,
             StoreSettings settings,
-            MemoryBudget memory) {
+            MemoryBudget memory,
+            Heap heap) {
         this.bornAfter = bornAfter;
-        context =
-                new GroupContext(group, loop, new Courier(mesh, loop, clock), clock, leaders, roster, settings, memory);
+        context = new GroupContext(
+                group, loop, new Courier(mesh, loop, clock), clock, leaders, roster, settings, memory, heap);
         tail = new FeedTail(settings.feedTailBytes());
         state = new GroupState(bornAfter);
     }
@@ -111,12 +115,21 @@ public final class StoreGroup {
         if (tidying != null) {
             tidying.cancel();
         }
+        context.heap().noteReplica(context.group(), 0);
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
 
     private void tidy() {
         // The tail holds deleted keys and their last values, so it goes by the retention of deletes.
         tail.dropAddedBefore(context.nowMicros() - context.settings().deleteRetentionMicros());
+    }
+
+    /** It looks at every share, so it is not done for every batch. Even an idle group has a batch each second. */
+    private void countData() {
+        if (context.nowMicros() >= countDataAtMicros) {
+            countDataAtMicros = context.nowMicros() + COUNT_DATA_PERIOD_MICROS;
+            context.heap().noteReplica(context.group(), state.heldBytes());
+        }
     }
 
     private void stopLeading() {
@@ -146,6 +159,7 @@ public final class StoreGroup {
             context.clock().witness(state.last());
             tail.add(result.step(), context.nowMicros());
             count(batch, result);
+            countData();
             if (leader != null) {
                 leader.onApplied(result);
             }
@@ -170,6 +184,7 @@ public final class StoreGroup {
                     invariant(leader == null, "a leader is given a checkpoint");
                     state = restored;
                     tail.clear();
+                    countData();
                     context.clock().witness(state.last());
                 }
             };

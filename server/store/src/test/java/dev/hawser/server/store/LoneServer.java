@@ -3,6 +3,7 @@ package dev.hawser.server.store;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
@@ -27,7 +28,8 @@ public final class LoneServer implements Mesh, Roster {
                 new Leaders(loop::nowMicros),
                 this,
                 StoreSettings.DEFAULT,
-                new MemoryBudget(MemoryBudget.DEFAULT_BYTES));
+                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                new Heap(Long.MAX_VALUE, false));
     }
 
     @Override

@@ -36,6 +36,7 @@ public final class SimulatedServer {
     private SimulatedProcess process;
     private @Nullable Server running;
     private double clockRate = 1;
+    private long heapBytes = Long.MAX_VALUE;
 
     SimulatedServer(SimulatedCluster cluster, int id, boolean store, boolean gateway, Dice dice) {
         this.cluster = cluster;
@@ -95,6 +96,11 @@ public final class SimulatedServer {
         this.clockRate = clockRate;
     }
 
+    /** Takes effect at the next start. */
+    public void setHeapBytes(long heapBytes) {
+        this.heapBytes = heapBytes;
+    }
+
     /** Starts the server, unless it is up or retired. */
     public void start() {
         if (!isUp() && cluster.servers().contains(this)) {
@@ -152,6 +158,7 @@ public final class SimulatedServer {
         Shape shape = cluster.shape();
         ServerSettings settings = ServerSettings.of(member, cluster.seeds())
                 .withLoops(shape.loops(), shape.loops())
+                .withHeap(heapBytes)
                 .withStore(shape.store())
                 .withGateway(shape.gateway())
                 .withReplication(shape.replication());

@@ -71,6 +71,11 @@ class HostileClientsTest {
     private static Map<String, Integer> attackBusyCluster(long seed) {
         var dice = new Dice(seed);
         SimulatedCluster cluster = newCluster(dice);
+        if (seed % 3 == 0) {
+            // The intruders soon fill this, and from then on the stores try out every write.
+            cluster.server(1).setHeapBytes(200_000);
+            restartFromTheDisks(cluster);
+        }
         Stage stage = Stage.set(cluster, cluster.shape().groups(), dice);
         SimulatedClient bystander = cluster.connect(stage.shares());
         var messages = new HostileMessages(dice.fork(), THEIR_SHARES);
@@ -89,6 +94,7 @@ class HostileClientsTest {
         intruders.forEach(Intruder::stop);
 
         cluster.timeline().runFor(Micros.ofSeconds(3));
+        cluster.server(1).setHeapBytes(Long.MAX_VALUE);
         restartFromTheDisks(cluster);
         new Recovery(stage).play(List.of(bystander));
         stage.audit().judge();

@@ -29,7 +29,16 @@ import java.util.stream.Stream;
  */
 final class HostileMessages {
     private static final List<String> COMMANDS = List.of(
-            "status", "drain", "undrain", "remove", "grow", "force-rejoin", "begin-restore", "finish-restore", "%s");
+            "status",
+            "drain",
+            "undrain",
+            "remove",
+            "grow",
+            "force-rejoin",
+            "begin-restore",
+            "finish-restore",
+            "locate",
+            "%s");
     private static final List<String> ARGUMENTS = List.of("server", "group", "groups", "backup", "time");
     private static final List<String> ARGUMENT_VALUES = List.of(
             "-1",
@@ -139,6 +148,7 @@ final class HostileMessages {
             String value = dice.chance(0.15) ? dice.pick(ARGUMENT_VALUES) : String.valueOf(dice.between(-1, 4));
             json.add("\"" + argument + "\":" + value);
         }
+        json.add("\"prefix\":" + dice.pick(List.of("\"\"", "\"theirs\"", "\"\\ud800\"", "null", "-1")));
         return new ToGateway.Admin(anyInt(), dice.pick(COMMANDS), rarely(json.toString(), () -> dice.pick(ODD_JSON)));
     }
 

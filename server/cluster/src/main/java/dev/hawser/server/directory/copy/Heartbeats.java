@@ -58,7 +58,8 @@ public final class Heartbeats {
     }
 
     /** What this server can take on, as its heartbeat tells it. */
-    public record Fitness(boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int processes) {}
+    public record Fitness(
+            boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int processes, boolean full) {}
 
     public Timer start() {
         beat();
@@ -129,7 +130,8 @@ public final class Heartbeats {
                 now.takesReplicas(),
                 now.fitToLead(),
                 now.takesProcesses(),
-                now.processes());
+                now.processes(),
+                now.full());
     }
 
     private void complain(String text) {

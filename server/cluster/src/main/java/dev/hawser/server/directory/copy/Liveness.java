@@ -76,6 +76,13 @@ public final class Liveness {
         return counts;
     }
 
+    /** Tells whether any server that is up has no room in its heap for more data. */
+    public boolean isAnyFull() {
+        return byServer.keySet().stream()
+                .map(this::ifUp)
+                .anyMatch(heard -> heard != null && heard.heartbeat().full());
+    }
+
     /** Returns the number of the server's present run, or 0 if it is down. */
     public long runOf(int server) {
         Heard heard = ifUp(server);

@@ -37,7 +37,7 @@ class LivenessTest {
     private void beatFor(long millis, List<Integer> fitToLead) {
         for (long passed = 0; passed < millis; passed += 200) {
             nowMicros += Micros.ofMillis(200);
-            liveness.heard(7, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0));
+            liveness.heard(7, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, false));
         }
     }
 }

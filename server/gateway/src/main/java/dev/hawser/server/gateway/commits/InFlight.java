@@ -84,7 +84,7 @@ final class InFlight {
     private static int weight(Denial.Reason reason) {
         return switch (reason) {
             case ABANDONED -> 0;
-            case GUARD_FAILED, OBJECT_TOO_LARGE, TOO_MUCH_WORK -> 1;
+            case GUARD_FAILED, OBJECT_TOO_LARGE, TOO_MUCH_WORK, CLUSTER_FULL -> 1;
             default -> 2;
         };
     }

@@ -153,6 +153,11 @@ final class HeldShare {
         return earlyBytes + tail.byteCount();
     }
 
+    /** Returns about how much of the heap the base takes. Tails have a budget of their own. */
+    long baseBytes() {
+        return objects == null ? 0 : objects.heldBytes();
+    }
+
     void discard() {
         discarded = true;
         tap.publish(null);

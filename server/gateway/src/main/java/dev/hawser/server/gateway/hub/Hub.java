@@ -58,6 +58,7 @@ public final class Hub {
     private long firstRound;
     private long ticks;
     private volatile long loggedTime;
+    private volatile long baseBytes;
     private volatile boolean inTouch;
 
     /** What the hub holds. */
@@ -125,6 +126,11 @@ public final class Hub {
     /** Tells whether any group has answered lately. If one has, this server's cluster clock has been set too. */
     public boolean isInTouch() {
         return inTouch;
+    }
+
+    /** Returns about how much of the heap the copies of shares take. */
+    public long baseBytes() {
+        return baseBytes;
     }
 
     /** Sums up what is held. It must be called on the hub's loop. */
@@ -196,6 +202,10 @@ public final class Hub {
             }
         }
         ticks++;
+        baseBytes = groups.values().stream()
+                .flatMap(group -> group.shares().stream())
+                .mapToLong(HeldShare::baseBytes)
+                .sum();
         judge(leastSilenceMicros);
     }
 

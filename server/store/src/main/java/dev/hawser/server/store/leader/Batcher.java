@@ -205,6 +205,9 @@ final class Batcher {
         while (!early.isEmpty() && early.element().time() <= proposedStamp) {
             queued.add(early.remove().item());
         }
+        if (context.heap().isClusterFull()) {
+            queued.addFirst(new Item(new Command.ForbidGrowth(), unused -> {}));
+        }
         Batch batch = stamps.startBatch(margins.proposal());
         List<Item> items = new ArrayList<>();
         Batch.header(batch.stamp(), batch.earliestProposal(), out);

@@ -107,6 +107,17 @@ public sealed interface Command {
         }
     }
 
+    /**
+     * Denies the attempts in the rest of its batch that would grow the data. Replicas differ in how full their heaps are,
+     * so none may go by its own.
+     */
+    record ForbidGrowth() implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(11);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -121,6 +132,7 @@ public sealed interface Command {
                 new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean(), in.readVarint());
             case 9 -> new Raise(AttemptId.read(in), in.readVarint());
             case 10 -> new Adopt(TxId.read(in), in.readLong());
+            case 11 -> new ForbidGrowth();
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -3,6 +3,7 @@ package dev.hawser.server.store.log;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.Fields;
@@ -11,6 +12,8 @@ import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.Stored;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The last of those writes may pass the limit. It costs at most one pass over its list, and so a transaction that is
  * denied here can always be split.
  *
- * <p>An attempt whose patches might make an object too large is tried too, as only merging them can tell.
+ * <p>An attempt whose patches might make an object too large is tried too, as only merging them can tell. And while
+ * the cluster is full, so is every attempt that does more than delete, to see whether it would grow the data.
  */
 public final class Rehearsal {
     private static final long MAX_ATTEMPT_BYTES = 8 << 20;
@@ -39,12 +43,17 @@ public final class Rehearsal {
 
     private final IntFunction<ShareObjects> shares;
     private long rehearsedBytes;
+    private boolean growthForbidden;
 
     /** Whether the write that is being tried is one whose cost counts. */
     private boolean charging;
 
     public Rehearsal(IntFunction<ShareObjects> shares) {
         this.shares = shares;
+    }
+
+    public void forbidGrowth() {
+        growthForbidden = true;
     }
 
     /**
@@ -55,16 +64,21 @@ public final class Rehearsal {
     public @Nullable Obstacle tryOut(Attempt attempt, int fedBytes) {
         int places = 0;
         int patches = 0;
+        boolean mayGrow = false;
         for (Part part : attempt.parts()) {
             for (Write write : part.writes()) {
                 places += write instanceof Write.Place ? 1 : 0;
                 patches += write.isPatch() ? 1 : 0;
+                mayGrow |= !(write instanceof Change.Delete || write instanceof Write.Unplace);
             }
         }
         if ((places > 0 || patches > FEW_PATCHES) && rehearsedBytes + fedBytes > MAX_BATCH_BYTES) {
             return new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
         }
-        return places > 1 || patches > FEW_PATCHES || (patches > 0 && mayOutgrowLimit(attempt))
+        return (growthForbidden && mayGrow)
+                        || places > 1
+                        || patches > FEW_PATCHES
+                        || (patches > 0 && mayOutgrowLimit(attempt))
                 ? rehearse(attempt)
                 : null;
     }
@@ -80,8 +94,11 @@ public final class Rehearsal {
 
     private @Nullable Obstacle rehearse(Attempt attempt) {
         long limitBytes = rehearsedBytes + MAX_ATTEMPT_BYTES;
+        long grownBytes = 0;
         for (Part part : attempt.parts()) {
-            Workspace copy = copyOf(shares.apply(part.share()));
+            ShareObjects share = shares.apply(part.share());
+            Set<Key> changed = new HashSet<>();
+            Workspace copy = copyOf(share, changed);
             var effects = new Effects(copy, Long.MAX_VALUE, attempt.id());
             for (Write write : part.writes()) {
                 charging = write instanceof Write.Place || write.isPatch();
@@ -93,13 +110,23 @@ public final class Rehearsal {
                     return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
                 }
             }
+            for (Key key : changed) {
+                grownBytes +=
+                        ShareObjects.heldBytes(key, copy.get(key)) - ShareObjects.heldBytes(key, share.objectAt(key));
+            }
         }
-        return null;
+        return grownBytes > 0 ? new Obstacle(Denial.of(Denial.Reason.CLUSTER_FULL), false) : null;
     }
 
-    private Workspace copyOf(ShareObjects share) {
+    /** While growth is forbidden, the copy notes which keys are changed. */
+    private Workspace copyOf(ShareObjects share, Set<Key> changed) {
         return new TreeWorkspace<>(
-                share.freeze().objects().edit(), Stored::object, object -> new Stored(0, object), this::charge);
+                share.freeze().objects().edit(), Stored::object, object -> new Stored(0, object), (change, result) -> {
+                    charge(change, result);
+                    if (growthForbidden) {
+                        changed.add(change.key());
+                    }
+                });
     }
 
     private void charge(Change change, byte @Nullable [] result) {

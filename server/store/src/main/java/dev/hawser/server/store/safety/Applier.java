@@ -110,6 +110,8 @@ public final class Applier {
             abortPrepared(abort.attempt());
         } else if (command instanceof Command.Park park) {
             park(park.attempt());
+        } else if (command instanceof Command.ForbidGrowth) {
+            rehearsal.forbidGrowth();
         } else if (command instanceof Command.Fence fence) {
             state.ledger.recordFence(fence.id());
         } else if (command instanceof Command.Adopt adopt) {

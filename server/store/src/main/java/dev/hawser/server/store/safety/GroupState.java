@@ -91,6 +91,11 @@ public final class GroupState {
         return share;
     }
 
+    /** Returns about how much of the heap its shares take. */
+    public long heldBytes() {
+        return shares.values().stream().mapToLong(ShareObjects::heldBytes).sum();
+    }
+
     public int shareCount() {
         return shares.size();
     }
