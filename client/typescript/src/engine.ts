@@ -82,6 +82,8 @@ export class Engine implements ConnectionListener {
       case 'pulse':
       case 'gateways':
       case 'hotKey':
+      case 'turnIsNext':
+      case 'excerpt':
         return;
       default:
         return this.requests.onReply(message);

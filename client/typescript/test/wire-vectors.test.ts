@@ -68,6 +68,10 @@ const toGateway: ToGateway[] = [
   { kind: 'resolve', request: 3, id },
   { kind: 'leave' },
   { kind: 'stay' },
+  { kind: 'have', view: time },
+  { kind: 'askExcerpt', view: time },
+  { kind: 'hurry', time },
+  { kind: 'waited', id, micros: 1500 },
   { kind: 'probe', number: 128 },
   { kind: 'adopt', request: 5, id, adopter: -7n },
   { kind: 'renew', token: 'newer' },
@@ -76,6 +80,8 @@ const toGateway: ToGateway[] = [
 
 const toProcess: ToProcess[] = [
   { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'] },
+  { kind: 'turnIsNext' },
+  { kind: 'excerpt', runs: [{ share: 300, through: time, entries: expect.any(Uint8Array) }] },
   { kind: 'goodbye', problem },
   { kind: 'failed', request: 1, problem },
   { kind: 'opened', request: 1, shares: [7, 300] },
@@ -98,8 +104,7 @@ const toProcess: ToProcess[] = [
 
 test('every message to a gateway has the bytes that Java gives it', () => {
   const encoded = toGateway.map((message) => [message.kind, Buffer.from(encode(message)).toString('hex')]);
-  // This client takes no shortcuts, so it never has a view from another session to tell of.
-  expect({ ...Object.fromEntries(encoded), have: vectors.toGateway.have }).toEqual(vectors.toGateway);
+  expect(Object.fromEntries(encoded)).toEqual(vectors.toGateway);
 });
 
 test("a packet of all Java's messages to a process is read as they were meant", () => {

@@ -30,6 +30,10 @@ export type ToGateway =
   | { kind: 'endTurn'; id: TransactionId }
   | { kind: 'leave' }
   | { kind: 'stay' }
+  | { kind: 'have'; view: number }
+  | { kind: 'askExcerpt'; view: number }
+  | { kind: 'hurry'; time: number }
+  | { kind: 'waited'; id: TransactionId; micros: number }
   | { kind: 'probe'; number: number }
   | { kind: 'renew'; token: string };
 
@@ -64,6 +68,14 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(16);
     case 'stay':
       return out.byte(17);
+    case 'have':
+      return out.byte(14).varint(message.view);
+    case 'askExcerpt':
+      return out.byte(18).varint(message.view);
+    case 'hurry':
+      return out.byte(19).varint(message.time);
+    case 'waited':
+      return writeId(out.byte(20), message.id).varint(message.micros);
     case 'probe':
       return out.byte(9).varint(message.number);
     case 'renew':

@@ -50,6 +50,8 @@ export type ToProcess =
   | { kind: 'opened'; request: number; shares: number[] }
   | { kind: 'shareNames'; request: number; names: string[] }
   | { kind: 'framePart'; share: number; content: (typeof CONTENTS)[number]; data: Uint8Array }
+  | { kind: 'turnIsNext' }
+  | { kind: 'excerpt'; runs: { share: number; through: number; entries: Uint8Array }[] }
   | { kind: 'frameEnd'; view: number; probe: number }
   | { kind: 'committed'; id: TransactionId; number: number; time: number }
   | { kind: 'denied'; id: TransactionId; number: number; rank: bigint; denial: Denial }
@@ -131,6 +133,13 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'gateways', gateways: input.list(readString) };
     case 16:
       return { kind: 'hotKey', share: input.varint(), key: input.key(), gateway: readString(input) };
+    case 20:
+      return { kind: 'turnIsNext' };
+    case 21:
+      return {
+        kind: 'excerpt',
+        runs: input.list(() => ({ share: input.varint(), through: input.varint(), entries: input.bytes() })),
+      };
     case 17:
       return { kind: 'adopted', request: input.varint() };
     default:

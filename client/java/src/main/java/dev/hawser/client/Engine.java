@@ -57,11 +57,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         inbox = new Inbox(loop, this::flush);
         completions = new Completions(loop, settings.executor());
         views = new Views(loop, connection, inbox, settings.executor(), this);
-        intake = new Intake(views, connection);
+        intake = new Intake(views, connection, this::isOpening);
         shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
-        openings = new Openings(loop, requests, views, this::beforeOpen);
+        openings = new Openings(loop, requests, views, intake::tellMainSession);
         calls = new Calls(loop, connection, shortcuts, views, ids, requests);
         bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings);
@@ -70,12 +70,6 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     private void flush() {
         shortcuts.flush();
         connection.flush();
-    }
-
-    /** A share must not join below the view, so the view stands still but for the main session, which is told of it. */
-    private void beforeOpen() {
-        shortcuts.closeAll();
-        intake.tellMainSession();
     }
 
     void close(Problem why) {
@@ -99,7 +93,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
 
     @Override
     public ToGateway.Hello helloAhead(long cluster, String token) {
-        ToGateway.Hello withShares = intake.shortcutHello(cluster, token);
+        ToGateway.Hello withShares = intake.shortcutHello(cluster, token, intake.openShares());
         return withShares != null ? withShares : new ToGateway.Hello(ToGateway.VERSION, cluster, token, 0, List.of());
     }
 
@@ -120,7 +114,9 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             intake.onMainSection(part.section());
         } else if (message instanceof ToProcess.FrameEnd end) {
             intake.onMainFrameEnd(end);
-            shortcuts.afterMainFrame();
+            shortcuts.onView();
+        } else if (message instanceof ToProcess.Excerpt excerpt) {
+            shortcuts.onExcerpt(excerpt);
         } else if (message instanceof ToProcess.Committed committed) {
             calls.onCommitted(committed);
         } else if (message instanceof ToProcess.TurnGranted granted) {
@@ -160,8 +156,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         intake.onSessionLost();
     }
 
-    @Override
-    public boolean isOpening() {
+    private boolean isOpening() {
         return openings.isAsking();
     }
 
@@ -209,8 +204,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
-    public void onShareClosed() {
-        shortcuts.closeAll();
+    public void onShareClosed(int share) {
+        shortcuts.onShareClosed(share);
         openings.advance();
         calls.onView(views.latest(), true);
     }

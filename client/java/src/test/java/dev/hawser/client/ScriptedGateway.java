@@ -36,6 +36,9 @@ final class ScriptedGateway implements Dialer {
     /** Whether each probe is also named by an empty frame, which keeps the view's age low. */
     boolean keepsViewFresh;
 
+    /** Whether it says that it has nothing beyond the view, when it is asked for an excerpt. */
+    boolean answersExcerptsEmpty;
+
     long lastProbe;
     long roundTripMillis;
 
@@ -144,6 +147,8 @@ final class ScriptedGateway implements Dialer {
                 heard.add(message);
                 if (message instanceof ToGateway.Hello && answering) {
                     loop.execute(() -> deliver(new ToProcess.Welcome(CLUSTER, 0, 50, advertised)));
+                } else if (message instanceof ToGateway.AskExcerpt && answering && answersExcerptsEmpty) {
+                    loop.execute(() -> deliver(new ToProcess.Excerpt(List.of())));
                 } else if (message instanceof ToGateway.Probe probe && answering) {
                     lastProbe = probe.number();
                     afterRoundTrip(() -> deliver(new ToProcess.Pulse(probe.number(), 50, unavailable)));

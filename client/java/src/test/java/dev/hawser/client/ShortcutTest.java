@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -29,6 +31,7 @@ class ShortcutTest extends ClientStory {
     void hearOfTheHotKey() {
         gateway.others.put(LEADER, leader);
         gateway.send(HINT);
+        gateway.answersExcerptsEmpty = true;
     }
 
     @Test
@@ -39,7 +42,7 @@ class ShortcutTest extends ClientStory {
                         ScriptedGateway.CLUSTER,
                         "",
                         100,
-                        List.of(YARD, BERTH),
+                        List.of(YARD),
                         ToGateway.Hello.Role.SHORTCUT));
 
         loop.passMillis(10_000);
@@ -51,7 +54,7 @@ class ShortcutTest extends ClientStory {
 
     @Test
     void theTurnIsAskedForAtOnceAndItsAttemptGoesTheSameWay() {
-        gateway.send(end(101));
+        gateway.send(end(101), berthThrough(110));
         var call = rewriteSlot("!");
         assertThat(leader.take(ToGateway.Have.class).view()).isEqualTo(101);
 
@@ -69,20 +72,66 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
-    void anEntryThatBothSessionsBringIsAppliedOnce() {
-        leader.send(add(101), add(102), end(102));
-        gateway.send(add(101), end(101));
+    void aTurnIsAskedForOnlyOnceTheOtherSharesHaveBeenFetched() {
+        gateway.answersExcerptsEmpty = false;
+        rewriteSlot("!");
+        assertThat(gateway.take(ToGateway.AskExcerpt.class).view()).isEqualTo(100);
+        assertThat(leader.takeAll(ToGateway.AskTurn.class)).isEmpty();
+
+        gateway.send(berthThrough(110));
+        askedOf(leader);
+
+        leader.send(new ToProcess.TurnIsNext());
+        gateway.take(ToGateway.AskExcerpt.class);
+    }
+
+    @Test
+    void theViewIsTheLowestOfItsSources() {
+        gateway.send(berthThrough(110, add(BERTH, 102), add(BERTH, 108)));
+        assertThat(client.snapshot().time()).isEqualTo(100);
+
+        leader.send(add(YARD, 102), end(105));
+        assertThat(client.snapshot().time()).isEqualTo(105);
+        assertThat(count("berth")).isOne();
+
+        leader.send(add(YARD, 108), add(YARD, 115), end(120));
+        assertThat(client.snapshot().time()).isEqualTo(110);
+        assertThat(count("berth")).isEqualTo(2);
+        assertThat(count("yard")).isEqualTo(2);
+    }
+
+    @Test
+    void aGrantWaitsForTheOtherSharesAndTheLeaderIsToldHowLong() {
+        rewriteSlot("!");
+        leader.send(add(YARD, 102), end(102), HINT, grantOf(askedOf(leader)));
+        assertThat(gateway.take(ToGateway.Hurry.class).time()).isEqualTo(102);
+        loop.passMillis(3);
+        assertThat(client.snapshot().time()).isEqualTo(100);
+        assertThat(leader.takeAll(ToGateway.Submit.class)).isEmpty();
+
+        gateway.send(add(YARD, 102), add(BERTH, 102), end(102));
+        assertThat(leader.take(ToGateway.Waited.class).micros()).isEqualTo(3_000);
+        assertThat(leader.take(ToGateway.Submit.class).attempt().snapshot()).isEqualTo(102);
+    }
+
+    @Test
+    void anEntryThatSeveralSourcesBringIsAppliedOnce() {
+        gateway.send(berthThrough(102, add(BERTH, 101)), berthThrough(104, add(BERTH, 101), add(BERTH, 104)));
+        leader.send(add(YARD, 101), add(YARD, 102), end(102));
+        gateway.send(add(YARD, 101), add(BERTH, 101), end(101));
         assertThat(client.snapshot().time()).isEqualTo(102);
 
-        gateway.send(add(102), add(103), end(103));
-        leader.send(add(103), add(104), end(104));
+        gateway.send(add(YARD, 102), add(YARD, 103), end(103));
+        leader.send(add(YARD, 103), add(YARD, 104), end(104));
 
-        assertThat(count()).isEqualTo(4);
+        assertThat(count("yard")).isEqualTo(4);
+        assertThat(count("berth")).isEqualTo(2);
     }
 
     @Test
     void aFrameThatHasBeenOvertakenStillProvesTheAge() {
         loop.passMillis(1_000);
+        gateway.send(berthThrough(102));
         leader.send(end(102));
         assertThat(client.snapshot().age()).isGreaterThan(Duration.ofMillis(900));
 
@@ -94,14 +143,14 @@ class ShortcutTest extends ClientStory {
     @Test
     void aFrameAndItsGrantWaitForTheEndOfAMainFrame() {
         rewriteSlot("!");
-        gateway.send(add(101));
-        leader.send(add(101), add(102), end(102), HINT, grantOf(askedOf(leader)));
+        gateway.send(berthThrough(102), add(YARD, 101));
+        leader.send(add(YARD, 101), add(YARD, 102), end(102), HINT, grantOf(askedOf(leader)));
         assertThat(client.snapshot().time()).isEqualTo(100);
 
         gateway.send(end(101));
 
         assertThat(leader.take(ToGateway.Submit.class).attempt().snapshot()).isEqualTo(102);
-        assertThat(count()).isEqualTo(2);
+        assertThat(count("yard")).isEqualTo(2);
     }
 
     @Test
@@ -120,6 +169,7 @@ class ShortcutTest extends ClientStory {
 
     @Test
     void aCatchUpThatStartsBelowTheViewEndsTheMainSession() {
+        gateway.send(berthThrough(102));
         leader.send(entry(YARD, 102, foreign(1), put("slot", "new")), end(102));
 
         gateway.send(section(YARD, Section.Kind.NET_CHANGE, put("slot", "old")), end(101));
@@ -130,15 +180,14 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
-    void aShareJoinsNoLowerThanTheViewAndThenGetsANewShortcut() {
-        rewriteSlot("!");
-        leader.take(ToGateway.Hello.class);
+    void aShareJoinsNoLowerThanTheViewWhichStandsStillMeanwhile() {
+        gateway.send(berthThrough(110));
         leader.send(end(105));
-
         var opening = client.openAsync(List.of("gate"));
         loop.passMillis(500);
-        assertThat(leader.isLinked()).isFalse();
         assertThat(gateway.take(ToGateway.Have.class).view()).isEqualTo(105);
+        leader.send(end(108));
+        assertThat(client.snapshot().time()).isEqualTo(105);
 
         gateway.send(
                 end(103),
@@ -146,10 +195,13 @@ class ShortcutTest extends ClientStory {
                 section(3, Section.Kind.FRESH_COPY),
                 entry(3, 104, foreign(1), put("lane", "open")),
                 end(105));
-        loop.passMillis(250);
+
         assertThat(done(opening)).hasSize(1);
+        assertThat(client.snapshot().time())
+                .as("the new share has been brought no further")
+                .isEqualTo(105);
         assertThat(read(client.snapshot(), "gate", "lane")).isEqualTo("open");
-        assertThat(leader.take(ToGateway.Hello.class).shares()).containsExactly(YARD, BERTH, 3);
+        assertThat(leader.isLinked()).isTrue();
     }
 
     @Test
@@ -199,7 +251,7 @@ class ShortcutTest extends ClientStory {
 
     @Test
     void aShortcutThatLacksAShareIsNotUsed() {
-        leader.unavailable = List.of(BERTH);
+        leader.unavailable = List.of(YARD);
         loop.passMillis(2_000);
 
         rewriteSlot("!");
@@ -262,12 +314,21 @@ class ShortcutTest extends ClientStory {
         return leader.take(ToGateway.Submit.class).attempt();
     }
 
-    private long count() {
-        return Counter.valueOf(Raw.reader(client.snapshot(), "berth").get(Key.of("count")));
+    private long count(String share) {
+        return Counter.valueOf(Raw.reader(client.snapshot(), share).get(Key.of("count")));
     }
 
-    private static ToProcess add(long time) {
-        return entry(BERTH, time, foreign(time), new Change.Add(Key.of("count"), 1));
+    private static ToProcess add(int share, long time) {
+        return entry(share, time, foreign(time), new Change.Add(Key.of("count"), 1));
+    }
+
+    private static ToProcess berthThrough(long time, ToProcess... entries) {
+        var bytes = new ByteWriter();
+        for (ToProcess entry : entries) {
+            Slice data = ((ToProcess.FramePart) entry).section().data();
+            bytes.writeRaw(data.array(), data.offset(), data.length());
+        }
+        return new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(BERTH, time, bytes.toSlice())));
     }
 
     private static ToGateway.AskTurn askedOf(ScriptedGateway asked) {

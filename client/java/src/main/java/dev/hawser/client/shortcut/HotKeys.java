@@ -47,6 +47,15 @@ final class HotKeys {
                 .toList();
     }
 
+    List<Integer> sharesAt(String gateway) {
+        return hints.entrySet().stream()
+                .filter(hint -> hint.getValue().gateway.equals(gateway))
+                .map(hint -> hint.getKey().share)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     void forgetUnlessHeardSince(int share, Key key, long sinceMicros) {
         hints.computeIfPresent(new Place(share, key), (place, hint) -> hint.heardAtMicros < sinceMicros ? null : hint);
     }

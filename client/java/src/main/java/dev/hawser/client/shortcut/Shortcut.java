@@ -3,27 +3,30 @@ package dev.hawser.client.shortcut;
 import dev.hawser.client.connection.Outbox;
 import dev.hawser.client.view.Intake;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
-import java.util.ArrayDeque;
+import dev.hawser.kernel.wire.ToProcess.Excerpt.Run;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * A second session, with the gateway on a leader's server. It gets only the frames that its own turns and commits wait for,
- * so it is silent while it has no <i>errand</i>: a turn or an attempt that was sent this way and is not over.
+ * A second session, with the gateway on a leader's server, for the hot shares that that server leads. It gets only the frames that its
+ * own turns and commits wait for, so it is silent while it has no <i>errand</i>: a turn or an attempt that was sent this way and is
+ * not over.
  *
- * <p>Each of its frames starts at the end of the last, or at a view that the process has said it has. Every frame is either
- * applied or ends the shortcut, so none starts beyond the received view.
+ * <p>A turn needs a view of all the open shares, and the others come from the main session. So that nobody waits for those, the
+ * process fetches an excerpt of them before it asks for the turn, and again when it hears that its turn is next. The leader stamps
+ * its commits far enough in the past for that excerpt to do. If it does not, the grant waits for a frame, and the leader is told.
  */
 final class Shortcut implements Link.Listener {
     private static final int IDLE_TICKS_PER_PROBE = 8;
@@ -33,13 +36,14 @@ final class Shortcut implements Link.Listener {
     /** The main session is at hand, so an errand does not wait long for a gateway that has fallen silent. */
     private static final int BUSY_PATIENCE_TICKS = 2;
 
-    /** What is held while a frame is incomplete, here or in the main session. */
+    /** What may be held of an incomplete frame, and of entries that the view has not reached. */
     private static final int MAX_HELD_BYTES = 8 << 20;
 
-    /** How often a waiting turn says how far the main session has got. The grant's frame repeats the rest. */
-    private static final long TELL_GAP_MICROS = Micros.ofMillis(100);
+    /** A grant, and the view that it needs. */
+    private record Grant(ToProcess.TurnGranted message, long time, long cameAtMicros) {}
 
     final String address;
+    final List<Integer> shares;
     final Set<TxId> errands = new LinkedHashSet<>();
 
     private final Shortcuts owner;
@@ -48,24 +52,26 @@ final class Shortcut implements Link.Listener {
     private final Link link;
     private final Outbox outbox;
     private final long cluster;
-    private final Deque<ToProcess> held = new ArrayDeque<>();
-    private final List<Section> frame = new ArrayList<>();
+    private final List<ToGateway.AskTurn> awaitingExcerpt = new ArrayList<>();
+    private final List<Grant> awaitingView = new ArrayList<>();
+    private final Map<Integer, ByteWriter> frame = new TreeMap<>();
     private String token;
+    private long frameBytes;
+    private long frameEnd;
     private boolean welcomed;
     private boolean ready;
     private boolean closed;
-    private long heldBytes;
     private long probes;
     private boolean probeOut;
     private int ticksSinceProbe;
     private long knownView;
-    private long knownAtMicros;
 
     Shortcut(Shortcuts owner, Loop loop, Dialer dialer, Intake intake, String address, ToGateway.Hello hello) {
         this.owner = owner;
         this.loop = loop;
         this.intake = intake;
         this.address = address;
+        shares = hello.shares();
         cluster = hello.cluster();
         token = hello.token();
         knownView = hello.view();
@@ -74,15 +80,32 @@ final class Shortcut implements Link.Listener {
         link.send(hello.encode());
     }
 
-    /** Tells whether the gateway has all the open shares and hears their leaders, so that a turn would not wait for it. */
+    /** Tells whether the gateway has the shares and hears their leaders, so that a turn would not wait for it. */
     boolean isReady() {
         return ready && !link.isCongested();
     }
 
     void ask(ToGateway.AskTurn ask) {
         errands.add(ask.id());
-        tellView();
-        send(ask.encode());
+        awaitingExcerpt.add(ask);
+        if (!owner.fetchSharesBeside(this)) {
+            onExcerpt();
+        }
+    }
+
+    /** Sends the requests that were waiting for the other shares. */
+    void onExcerpt() {
+        if (!awaitingExcerpt.isEmpty()) {
+            tellView();
+            awaitingExcerpt.forEach(ask -> send(ask.encode()));
+            awaitingExcerpt.clear();
+        }
+    }
+
+    /** Forgets a transaction's request or grant, since something later is about to be sent for it. */
+    void dropWaitsOf(TxId id) {
+        awaitingExcerpt.removeIf(ask -> ask.id().equals(id));
+        awaitingView.removeIf(grant -> grant.message.id().equals(id));
     }
 
     void send(byte[] message) {
@@ -93,15 +116,16 @@ final class Shortcut implements Link.Listener {
         outbox.flush();
     }
 
-    void afterMainFrame() {
-        passOn();
-        if (!errands.isEmpty() && loop.nowMicros() - knownAtMicros >= TELL_GAP_MICROS) {
-            tellView();
+    /** Passes on the grants whose view has come. */
+    void onView() {
+        while (!awaitingView.isEmpty() && awaitingView.get(0).time <= intake.received()) {
+            Grant grant = awaitingView.remove(0);
+            send(new ToGateway.Waited(grant.message.id(), loop.nowMicros() - grant.cameAtMicros).encode());
+            owner.onAnswer(grant.message);
         }
     }
 
     private void tellView() {
-        knownAtMicros = loop.nowMicros();
         if (intake.received() > knownView) {
             knownView = intake.received();
             send(new ToGateway.Have(knownView).encode());
@@ -140,19 +164,16 @@ final class Shortcut implements Link.Listener {
 
     void close() {
         closed = true;
-        held.clear();
         link.close();
     }
 
     @Override
     public void onMessage(byte[] bytes) {
-        heldBytes += bytes.length;
         for (var in = new ByteReader(bytes); in.hasMore() && !closed; ) {
             take(ToProcess.read(in));
         }
-        passOn();
-        if (heldBytes > MAX_HELD_BYTES) {
-            owner.onFailed(this, "its frame is too large");
+        if (!closed && frameBytes + intake.aheadBytes() > MAX_HELD_BYTES) {
+            owner.onFailed(this, "it has brought more than the view can take");
         }
     }
 
@@ -170,37 +191,46 @@ final class Shortcut implements Link.Listener {
             owner.onPulse();
             ready = pulse.unavailable().isEmpty();
             if (!ready && !errands.isEmpty()) {
-                owner.onFailed(this, "it cannot reach some of the open shares");
+                owner.onFailed(this, "it cannot reach its shares");
             }
+        } else if (message instanceof ToProcess.FramePart part) {
+            collect(part.section());
+        } else if (message instanceof ToProcess.FrameEnd end) {
+            onFrameEnd(end.view());
+        } else if (message instanceof ToProcess.TurnIsNext) {
+            // There is just time for both to arrive. The view keeps the grant's frame short.
+            owner.fetchSharesBeside(this);
+            tellView();
+        } else if (message instanceof ToProcess.TurnGranted granted && frameEnd > intake.received()) {
+            awaitingView.add(new Grant(granted, frameEnd, loop.nowMicros()));
         } else if (!(message instanceof ToProcess.Gateways)) {
-            held.add(message);
+            owner.onAnswer(message);
         }
     }
 
-    /** Keeps the order in which messages came, so that a grant is never acted on ahead of its frame. */
-    private void passOn() {
-        while (!held.isEmpty() && !intake.isInMainFrame()) {
-            ToProcess message = held.remove();
-            if (message instanceof ToProcess.FramePart part) {
-                collect(part.section());
-            } else if (message instanceof ToProcess.FrameEnd end) {
-                knownView = Math.max(knownView, end.view());
-                knownAtMicros = loop.nowMicros();
-                intake.onShortcutFrame(frame, end.view());
-                frame.clear();
-                owner.afterFrame(this);
-            } else {
-                owner.onAnswer(message);
-            }
-        }
-        if (held.isEmpty() && frame.isEmpty()) {
-            heldBytes = 0;
-        }
+    /** A frame starts at the end of the last, or at a view that the process has said it has, which is what the intake needs. */
+    private void onFrameEnd(long view) {
+        List<Run> runs = new ArrayList<>();
+        shares.forEach(share -> runs.add(new Run(
+                share, view, frame.getOrDefault(share, new ByteWriter(0)).toSlice())));
+        frame.clear();
+        frameBytes = 0;
+        frameEnd = view;
+        knownView = Math.max(knownView, view);
+        intake.onRuns(runs);
+        owner.afterFrame(this, view);
     }
 
     private void collect(Section section) {
         if (section.kind() == Section.Kind.ENTRIES) {
-            frame.add(section);
+            frame.computeIfAbsent(
+                            section.share(),
+                            unused -> new ByteWriter(section.data().length()))
+                    .writeRaw(
+                            section.data().array(),
+                            section.data().offset(),
+                            section.data().length());
+            frameBytes += section.data().length();
         } else {
             owner.onFailed(this, "its entries do not reach back to the process's view");
         }

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a {@link Shortcut} to each server that leads a hot key, and chooses the way for turns and their attempts.
  *
- * <p>A shortcut lives only while the main session and the set of open shares stay as they were when it was made. It is
- * dialled in the background, and nothing ever waits for one.
+ * <p>A shortcut lives no longer than the main session, and only while its shares are open. It is dialled
+ * in the background, and nothing ever waits for one.
  */
 public final class Shortcuts {
     private static final Logger LOG = LoggerFactory.getLogger(Shortcuts.class);
@@ -79,7 +79,10 @@ public final class Shortcuts {
     public void ask(ToGateway.AskTurn ask, int share, Key key) {
         endErrand(ask.id());
         Shortcut shortcut = byAddress.isEmpty() ? null : byAddress.get(hotKeys.gatewayOf(share, key));
-        if (shortcut != null && shortcut.isReady()) {
+        if (shortcut != null
+                && shortcut.isReady()
+                && intake.takesEntriesAhead()
+                && ask.claims().stream().allMatch(claim -> shortcut.shares.contains(claim.share()))) {
             shortcut.ask(ask);
         } else {
             connection.send(ask);
@@ -90,6 +93,7 @@ public final class Shortcuts {
     public void send(TxId id, byte[] message) {
         for (Shortcut shortcut : byAddress.values()) {
             if (shortcut.errands.contains(id)) {
+                shortcut.dropWaitsOf(id);
                 shortcut.send(message);
                 return;
             }
@@ -100,21 +104,39 @@ public final class Shortcuts {
     /** Has whatever follows about the transaction go by the main session. */
     public void endErrand(TxId id) {
         if (!byAddress.isEmpty()) {
-            byAddress.values().forEach(shortcut -> shortcut.errands.remove(id));
+            for (Shortcut shortcut : byAddress.values()) {
+                shortcut.errands.remove(id);
+                shortcut.dropWaitsOf(id);
+            }
         }
     }
 
-    public void afterMainFrame() {
+    /** Hears that the received view may have moved. */
+    public void onView() {
         if (!byAddress.isEmpty()) {
-            List.copyOf(byAddress.values()).forEach(Shortcut::afterMainFrame);
+            List.copyOf(byAddress.values()).forEach(Shortcut::onView);
         }
+    }
+
+    public void onExcerpt(ToProcess.Excerpt excerpt) {
+        intake.onRuns(excerpt.runs());
+        onView();
+        List.copyOf(byAddress.values()).forEach(Shortcut::onExcerpt);
+    }
+
+    /** Ends the shortcuts that name a share which is no longer open. */
+    public void onShareClosed(int share) {
+        byAddress.values().stream()
+                .filter(shortcut -> shortcut.shares.contains(share))
+                .toList()
+                .forEach(this::close);
     }
 
     public void flush() {
         byAddress.values().forEach(Shortcut::flush);
     }
 
-    /** Ends every shortcut, as the open shares or the main session are changing. Those still wanted are made anew. */
+    /** Ends every shortcut, as the main session has ended. Those still wanted are made anew. */
     public void closeAll() {
         List.copyOf(byAddress.values()).forEach(this::close);
     }
@@ -131,8 +153,20 @@ public final class Shortcuts {
         }
     }
 
-    void afterFrame(Shortcut from) {
-        if (from.errands.isEmpty()) {
+    /** Asks the main session for an excerpt, and returns false if the process has no shares that would need one. */
+    boolean fetchSharesBeside(Shortcut shortcut) {
+        boolean needed = !shortcut.shares.containsAll(intake.openShares());
+        if (needed) {
+            connection.send(new ToGateway.AskExcerpt(intake.received()));
+        }
+        return needed;
+    }
+
+    void afterFrame(Shortcut from, long view) {
+        onView();
+        if (view > intake.received()) {
+            connection.send(new ToGateway.Hurry(view));
+        } else if (from.errands.isEmpty()) {
             // Nobody waits for this process now, so there is time to spare the main session the same entries.
             intake.tellMainSession();
         }
@@ -163,7 +197,9 @@ public final class Shortcuts {
         restsUntilMicros.values().removeIf(until -> until <= now);
         List<String> wanted = hotKeys.gateways();
         for (Shortcut shortcut : List.copyOf(byAddress.values())) {
-            if (wanted.contains(shortcut.address) || !shortcut.errands.isEmpty()) {
+            boolean suits =
+                    wanted.contains(shortcut.address) && shortcut.shares.containsAll(hotSharesAt(shortcut.address));
+            if (suits || !shortcut.errands.isEmpty()) {
                 shortcut.tick(connection.token());
             } else {
                 close(shortcut);
@@ -180,20 +216,23 @@ public final class Shortcuts {
                 || byAddress.containsKey(address)
                 || byAddress.size() == MAX_SHORTCUTS
                 || restsUntilMicros.containsKey(address)
-                || !connection.mayAlsoDial(address)
-                || listener.isOpening()) {
+                || !connection.mayAlsoDial(address)) {
             return;
         }
-        ToGateway.Hello hello = intake.shortcutHello(connection.cluster(), connection.token());
+        ToGateway.Hello hello = intake.shortcutHello(connection.cluster(), connection.token(), hotSharesAt(address));
         if (hello != null) {
             byAddress.put(address, new Shortcut(this, loop, dialer, intake, address, hello));
         }
     }
 
+    private List<Integer> hotSharesAt(String address) {
+        return hotKeys.sharesAt(address).stream()
+                .filter(intake.openShares()::contains)
+                .toList();
+    }
+
     /** The rest of the client, as its shortcuts see it. */
     public interface Listener {
-        /** Tells whether the main session has been asked for shares, and has not answered. */
-        boolean isOpening();
 
         /** Takes a grant, a verdict or a hint, as if the main session had brought it. */
         void onMessage(ToProcess message);

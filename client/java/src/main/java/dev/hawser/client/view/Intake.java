@@ -9,19 +9,34 @@ import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToProcess.Excerpt.Run;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one stream of frames for {@link Views} out of the main session's and the shortcuts'. Every gateway sends the same
- * entries for the same times, so whichever session is first advances the view, and the other's copy is trimmed off.
+ * Makes one stream of frames for {@link Views} out of all that the process's sessions bring.
+ *
+ * <p>The main session sends frames, which take all shares to one time. A shortcut brings a hot share sooner, and an excerpt brings the
+ * other shares further than a frame could. Those entries are kept <i>ahead</i> of the view, share by share. Once every open share has
+ * been brought beyond the view, the view moves to the lowest of those times, as if a frame had come. That is safe because a share's
+ * entries up to a closed time are a fact, and the same from any source. Whichever source is first advances the view, and the copies
+ * that come later are trimmed off.
  */
 public final class Intake {
     /** So many ids leave a hello room for any usual token. */
-    private static final int MAX_SHORTCUT_SHARES = 2_048;
+    private static final int MAX_NAMED_SHARES = 2_048;
 
     private final Views views;
     private final Connection connection;
+    private final BooleanSupplier isOpening;
+    private final Map<Integer, Deque<Run>> ahead = new TreeMap<>();
+    private long aheadBytes;
 
     /** The main session's next frame starts here or later, and never beyond the received view. */
     private long mainView;
@@ -29,9 +44,11 @@ public final class Intake {
     private long toldView;
     private boolean inMainFrame;
 
-    public Intake(Views views, Connection connection) {
+    /** The supplier tells whether the main session has been asked for shares, and has not answered. */
+    public Intake(Views views, Connection connection, BooleanSupplier isOpening) {
         this.views = views;
         this.connection = connection;
+        this.isOpening = isOpening;
     }
 
     /** Returns the view that the frames of all sessions have reached. */
@@ -39,21 +56,30 @@ public final class Intake {
         return views.receivedTime();
     }
 
-    /** Tells whether a frame of the main session is staged in part. A shortcut's frame must wait for its end. */
-    public boolean isInMainFrame() {
-        return inMainFrame;
+    /** Returns the ids of the open shares, or none while some share is still joining. */
+    public List<Integer> openShares() {
+        return views.idsIfAllAreCurrent();
     }
 
-    /** Returns what starts a shortcut, or null if the open shares are not all at the received view, or are too many. */
-    public ToGateway.@Nullable Hello shortcutHello(long cluster, String token) {
-        List<Integer> shares = views.idsIfAllAreCurrent();
-        return shares.isEmpty() || shares.size() > MAX_SHORTCUT_SHARES
+    /** Tells whether entries from elsewhere could move the view now. A share must not join below the view, so an open holds it still. */
+    public boolean takesEntriesAhead() {
+        return !isOpening.getAsBoolean() && !openShares().isEmpty();
+    }
+
+    /** Returns how much is kept ahead of the view. */
+    public long aheadBytes() {
+        return aheadBytes;
+    }
+
+    /** Returns what starts a second session on some of the open shares, or null if they are none or too many. */
+    public ToGateway.@Nullable Hello shortcutHello(long cluster, String token, List<Integer> shares) {
+        return shares.isEmpty() || shares.size() > MAX_NAMED_SHARES
                 ? null
                 : new ToGateway.Hello(
                         ToGateway.VERSION, cluster, token, received(), shares, ToGateway.Hello.Role.SHORTCUT);
     }
 
-    /** Tells the main session of the received view, if a shortcut has taken that ahead of it. */
+    /** Tells the main session of the received view, if that has got ahead of it. */
     public void tellMainSession() {
         if (isAhead() && received() > toldView) {
             toldView = received();
@@ -65,10 +91,12 @@ public final class Intake {
     public void onSessionLost() {
         mainView = received();
         inMainFrame = false;
+        ahead.clear();
+        aheadBytes = 0;
         views.onSessionLost();
     }
 
-    /** Before the open was sent, the shortcuts were closed and the session was told the view. So it has caught up. */
+    /** The session was told the view before the open was sent, and nothing else has moved it since. So the session has caught up. */
     public void onOpened() {
         mainView = received();
         inMainFrame = true;
@@ -79,7 +107,7 @@ public final class Intake {
         if (!isAhead()) {
             views.onSection(section);
         } else if (section.kind() == Section.Kind.ENTRIES) {
-            stageWhatIsNew(section);
+            stage(section.share(), between(section.data(), received(), Long.MAX_VALUE));
         } else {
             // A catch-up has no times to trim by. It is rare, and a new session starts from the right view.
             connection.reconnect("its frames have fallen far behind a shortcut's");
@@ -92,30 +120,74 @@ public final class Intake {
         mainView = end.view();
         inMainFrame = false;
         views.onFrameEnd(isAhead() ? new ToProcess.FrameEnd(received(), end.probe()) : end);
+        advance();
     }
 
-    /** Takes a whole frame of entries that covers every open share, and starts no later than the received view. */
-    public void onShortcutFrame(List<Section> sections, long view) {
-        invariant(!inMainFrame, "a shortcut's frame to %d comes in the middle of another", view);
+    /**
+     * Takes runs of entries, and moves the view if it can. Each run must start no later than the received view, or than the end of a run
+     * of its share that has been taken in this main session.
+     */
+    public void onRuns(List<Run> runs) {
+        for (Run run : runs) {
+            long known = knownThrough(run.share());
+            if (run.through() > known) {
+                Slice news = between(run.entries(), known, run.through());
+                ahead.computeIfAbsent(run.share(), unused -> new ArrayDeque<>())
+                        .add(new Run(run.share(), run.through(), news));
+                aheadBytes += news.length();
+            }
+        }
+        advance();
+    }
+
+    private long knownThrough(int share) {
+        Deque<Run> runs = ahead.get(share);
+        return runs == null ? received() : Math.max(received(), runs.getLast().through());
+    }
+
+    private void advance() {
+        if (ahead.isEmpty() || inMainFrame) {
+            return;
+        }
+        List<Integer> shares = takesEntriesAhead() ? openShares() : List.of();
+        long view = shares.stream().mapToLong(this::knownThrough).min().orElse(0);
         if (view > received()) {
-            sections.forEach(this::stageWhatIsNew);
+            for (int share : shares) {
+                Objects.requireNonNull(ahead.get(share))
+                        .forEach(run -> stage(share, between(run.entries(), received(), view)));
+            }
             views.onFrameEnd(new ToProcess.FrameEnd(view, 0));
         }
+        for (Deque<Run> runs : ahead.values()) {
+            while (!runs.isEmpty() && runs.element().through() <= received()) {
+                aheadBytes -= runs.remove().entries().length();
+            }
+        }
+        ahead.values().removeIf(Deque::isEmpty);
     }
 
     private boolean isAhead() {
         return received() > mainView;
     }
 
-    private void stageWhatIsNew(Section section) {
-        Slice entries = section.data();
-        for (ByteReader in = entries.reader(); in.hasMore(); ) {
-            int start = in.position();
-            if (LogEntry.read(in).time() > received()) {
-                var rest = new Slice(entries.array(), start, entries.offset() + entries.length() - start);
-                views.onSection(new Section(section.share(), Section.Kind.ENTRIES, rest));
-                return;
-            }
+    private void stage(int share, Slice entries) {
+        if (entries.length() > 0) {
+            views.onSection(new Section(share, Section.Kind.ENTRIES, entries));
         }
+    }
+
+    /** Returns those of some entries, which are in time order, that lie after one time and no later than another. */
+    private static Slice between(Slice entries, long after, long through) {
+        int start = entries.offset();
+        int end = start;
+        for (ByteReader in = entries.reader(); in.hasMore(); ) {
+            long time = LogEntry.read(in).time();
+            if (time > through) {
+                break;
+            }
+            end = in.position();
+            start = time <= after ? end : start;
+        }
+        return new Slice(entries.array(), start, end - start);
     }
 }

@@ -251,7 +251,7 @@ public final class Views {
                 LiveShare share = byId.get(handle.id());
                 if (share != null && share.handle.isClosed()) {
                     drop(share);
-                    listener.onShareClosed();
+                    listener.onShareClosed(share.handle.id());
                 }
             });
         }
@@ -313,6 +313,6 @@ public final class Views {
         /** Takes a new view, and the way to it from the last one, or null if only its time and age are new. */
         void onView(View view, @Nullable Trail trail);
 
-        void onShareClosed();
+        void onShareClosed(int share);
     }
 }

@@ -27,7 +27,7 @@ public sealed interface ToGateway extends Message {
             ORDINARY(1),
             /** It takes the admin right. It is served even while the gateway reaches no group, and may open every share. */
             OPERATOR(12),
-            /** The process has another session for its frames. This one gets only those that its turns and commits wait for. */
+            /** The process has another session for its frames. This one names only some shares, and gets only the frames that its turns and commits wait for. */
             SHORTCUT(13);
 
             private final int kind;
@@ -103,7 +103,7 @@ public sealed interface ToGateway extends Message {
     record AskTurn(
             TxId id, int request, long rank, long leaseMicros, long patienceMicros, String label, List<Claim> claims)
             implements ToGateway {
-        /** What a lease should have to spare, on top of twice what the process expects to need. A leader may race a holder within it. */
+        /** What a lease should have to spare, on top of twice what the process expects to need.  */
         public static final long SPARE_LEASE_MICROS = Micros.ofMillis(10);
 
         @Override
@@ -182,6 +182,31 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Asks for the newest entries of the session's shares, beyond a view that the process has. The answer is {@code Excerpt}. */
+    record AskExcerpt(long view) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(18).writeVarint(view);
+        }
+    }
+
+    /** Asks for a frame that reaches the time, as soon as there can be one. */
+    record Hurry(long time) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(19).writeVarint(time);
+        }
+    }
+
+    /** Says how long a turn that came by a shortcut had to wait for the process's other shares. */
+    record Waited(TxId id, long micros) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(20));
+            out.writeVarint(micros);
+        }
+    }
+
     /**
      * Asks for the sole use of an id that another process has minted. It fails if anybody has committed, resolved or
      * adopted the id.
@@ -224,6 +249,9 @@ public sealed interface ToGateway extends Message {
             case 15 -> new Adopt(in.readInt(), TxId.read(in), in.readLong());
             case 16 -> new Leave();
             case 17 -> new Stay();
+            case 18 -> new AskExcerpt(in.readVarint());
+            case 19 -> new Hurry(in.readVarint());
+            case 20 -> new Waited(TxId.read(in), in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -3,6 +3,7 @@ package dev.hawser.kernel.wire;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
@@ -182,6 +183,33 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Tells a shortcut that one of its turns is next in line, so that the process can get its other shares up to date. */
+    record TurnIsNext() implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(20);
+        }
+    }
+
+    /**
+     * Answers {@code AskExcerpt}. Unlike a frame, it takes each share as far as that share is closed, and does not move the
+     * session's frames on. It names no share if the entries are too many or too old to send.
+     */
+    record Excerpt(List<Run> runs) implements ToProcess {
+        /** All of a share's entries after the view that was asked about, up to a time. */
+        public record Run(int share, long through, Slice entries) {}
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(21)
+                    .writeList(
+                            runs,
+                            (Run run, ByteWriter list) -> list.writeVarint(run.share)
+                                    .writeVarint(run.through)
+                                    .writeSlice(run.entries));
+        }
+    }
+
     /** Answers {@code Adopt}: no attempt of the id has committed, and only the adopter's ever can. */
     record Adopted(int request) implements ToProcess {
         @Override
@@ -220,6 +248,9 @@ public sealed interface ToProcess extends Message {
             case 17 -> new Adopted(in.readInt());
             case 18 -> new Closing();
             case 19 -> new Referral(in.readList(ByteReader::readString));
+            case 20 -> new TurnIsNext();
+            case 21 ->
+                new Excerpt(in.readList(run -> new Excerpt.Run(run.readInt(), run.readVarint(), run.readSlice())));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

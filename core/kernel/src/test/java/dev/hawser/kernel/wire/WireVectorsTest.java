@@ -90,6 +90,9 @@ class WireVectorsTest {
         messages.put("leave", new ToGateway.Leave());
         messages.put("stay", new ToGateway.Stay());
         messages.put("have", new ToGateway.Have(TIME));
+        messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
+        messages.put("hurry", new ToGateway.Hurry(TIME));
+        messages.put("waited", new ToGateway.Waited(ID, 1500));
         messages.put("adopt", new ToGateway.Adopt(5, ID, -7));
         return messages;
     }
@@ -125,6 +128,8 @@ class WireVectorsTest {
 
         Map<String, Message> messages = new LinkedHashMap<>();
         messages.put("welcome", new ToProcess.Welcome(-42, 3, TIME, List.of("127.0.0.1:7400")));
+        messages.put("turnIsNext", new ToProcess.TurnIsNext());
+        messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));
         messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));
         messages.put("failed", new ToProcess.Failed(1, PROBLEM));
         messages.put("opened", new ToProcess.Opened(1, List.of(7, 300)));

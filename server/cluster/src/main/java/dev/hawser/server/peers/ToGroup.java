@@ -108,6 +108,14 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /** Says that the holder of a turn on a hot key had to wait so long for its view, because of its other groups. */
+    record HolderWaited(long micros) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(12).writeVarint(micros);
+        }
+    }
+
     /**
      * Asks for the group's feed, and acknowledges it. The feed pauses when 8 MB are unacknowledged, and lapses unless
      * this is repeated within two seconds.
@@ -187,6 +195,7 @@ public sealed interface ToGroup extends Message {
             case 9 -> new AskLatest(in.readVarint());
             case 10 -> new AskCopy(in.readLong(), in.readInt(), in.readVarint(), in.readInt());
             case 11 -> new Aged(in.readVarint(), in.readVarint());
+            case 12 -> new HolderWaited(in.readVarint());
             case 14 -> readDetour(in);
             case 15 -> new Fence(in.readInt(), TxId.read(in), in.readLong());
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);

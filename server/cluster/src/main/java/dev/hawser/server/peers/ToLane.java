@@ -52,6 +52,14 @@ public sealed interface ToLane extends Message {
         }
     }
 
+    /** The turn is next in line, as the one ahead of it has been granted. It is only a hint, and is not repeated. */
+    record TurnIsNext(TxId id) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(4));
+        }
+    }
+
     /** What a group knows of a fenced id. */
     enum Finding {
         COMMITTED,
@@ -71,6 +79,7 @@ public sealed interface ToLane extends Message {
             case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
             case 2 -> new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
+            case 4 -> new TurnIsNext(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             case 6 ->
                 new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readLong());

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param waitForMarkMicros how long an attempt waits for a prepared one that is in its way, before it is denied
  * @param lingerMicros how long a command that is in no hurry waits for a batch, and how often waits are looked at again
  * @param hotGapMicros how closely handoffs must follow each other for a key to count as hot
+ * @param maxLagMicros how far in the past a group with a hot key may stamp its commits
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  */
@@ -26,6 +27,7 @@ public record StoreSettings(
         long waitForMarkMicros,
         long lingerMicros,
         long hotGapMicros,
+        long maxLagMicros,
         int feedTailBytes,
         int chunkBytes) {
 
@@ -39,6 +41,7 @@ public record StoreSettings(
             Micros.ofMillis(50),
             Micros.ofMillis(2),
             Micros.ofMillis(50),
+            Micros.ofMillis(30),
             8 << 20,
             512 << 10);
 }

@@ -118,6 +118,7 @@ public record Shape(
                 usual.waitForMarkMicros(),
                 usual.lingerMicros(),
                 dice.chance(0.3) ? usual.hotGapMicros() : Micros.ofSeconds(2),
+                usual.maxLagMicros(),
                 (int) dice.scaled(500, 200_000),
                 (int) dice.scaled(64, 8_000));
     }

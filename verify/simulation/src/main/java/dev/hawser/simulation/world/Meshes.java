@@ -14,6 +14,7 @@ public final class Meshes {
     private final Network network;
     private final Map<Integer, Endpoint> endpoints = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
+    private final Map<Integer, Long> latenessMicros = new HashMap<>();
 
     /** Sees each message as it is sent. */
     public interface Tap {
@@ -40,6 +41,11 @@ public final class Meshes {
         return () -> taps.remove(tap);
     }
 
+    /** Makes all that a server sends to other servers so much later. */
+    public void makeLate(int server, long micros) {
+        latenessMicros.put(server, micros);
+    }
+
     /** Delivers a message that a tap has kept, as the network may at any time after it was sent. No tap sees it again. */
     public void deliverLate(int fromServer, Mailbox to, byte[] message) {
         Objects.requireNonNull(endpoints.get(to.server()))
@@ -58,7 +64,9 @@ public final class Meshes {
             from.deliver(from, to, message);
         } else if (!network.dice.chance(weather.loss())) {
             do {
-                network.timeline.after(delayMicros(from, to, weather), () -> arrive(from, to, message));
+                network.timeline.after(
+                        delayMicros(from, to, weather) + latenessMicros.getOrDefault(from.server, 0L),
+                        () -> arrive(from, to, message));
             } while (network.dice.chance(weather.duplication()));
         }
     }

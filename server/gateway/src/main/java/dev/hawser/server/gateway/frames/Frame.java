@@ -10,8 +10,8 @@ import java.util.Deque;
 
 /** A frame on its way. It has captured all that it needs, and lets go of each piece once that is written. */
 final class Frame {
-    private static final int PART_BYTES = Entries.LARGE_BYTES;
-    private static final int SECTION_OVERHEAD_BYTES = 12;
+    static final int PART_BYTES = Entries.LARGE_BYTES;
+    static final int SECTION_OVERHEAD_BYTES = 12;
     private static final int END_BYTES = 96;
 
     private final long view;

@@ -63,6 +63,19 @@ final class FrameMaker {
         return joined || hurried || isWorthSending(frame) ? frame : null;
     }
 
+    /**
+     * Returns the next frame of a shortcut, or null. It stops at the time that is waited for, since the process can use it only once it has
+     * all its other shares that far.
+     */
+    @Nullable
+    Frame nextOnDemand(long view) {
+        Capture capture = hurry.pursue() ? Capture.of(open.shares(), view) : null;
+        if (capture == null || capture.highest() < capture.lowest()) {
+            return null;
+        }
+        return Frame.of(capture, Math.max(capture.lowest(), Math.min(hurry.highest(), capture.highest())), counts);
+    }
+
     /** Any time would be true, but one that no group has logged could hold up the next open. */
     private long viewWithoutShares(long view) {
         return Math.max(view, Math.max(hurry.highest(), routes.hub().loggedTime()));

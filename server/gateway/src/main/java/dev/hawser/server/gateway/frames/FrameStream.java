@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
@@ -8,6 +7,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * next from whatever the hub has when the link is ready for it.
  */
 public final class FrameStream {
-
-    /** A frame of less than this is not worth sending ahead of a turn. */
-    private static final long FAR_BEHIND_MICROS = Micros.ofMillis(10);
 
     private final Routes routes;
     private final Outlet outlet;
@@ -144,16 +141,34 @@ public final class FrameStream {
         }
     }
 
-    /** Brings a shortcut up to date while its turn is queued, which leaves less for the frame that others wait behind. */
-    public void prepareForTurn() {
-        if (!watches && open.size() > 0 && open.closed() > view + FAR_BEHIND_MICROS) {
-            hurry(open.closed());
+    /**
+     * Returns each share's entries after a view, as far as that share is closed. A process whose turn comes by a shortcut needs its other
+     * shares further than a frame can take them, since a frame stops at the hot share's closed time, which lags on purpose.
+     */
+    public ToProcess.Excerpt excerptAfter(long time) {
+        List<ToProcess.Excerpt.Run> runs = new ArrayList<>();
+        long bytes = 0;
+        for (OpenShare share : open.shares()) {
+            ToProcess.Excerpt.Run run = Capture.runOf(share, time);
+            bytes += run == null ? 0 : run.entries().length() + Frame.SECTION_OVERHEAD_BYTES;
+            if (run == null || bytes > Frame.PART_BYTES || outlet.isCongested()) {
+                return new ToProcess.Excerpt(List.of());
+            }
+            runs.add(run);
         }
+        open.want(routes, routes.clock().now());
+        return new ToProcess.Excerpt(runs);
+    }
+
+    /** See {@link dev.hawser.server.gateway.lane.Caller#isBehindOutside}. */
+    public boolean isBehindOutside(int group, long time) {
+        return Arrays.stream(open.shares())
+                .anyMatch(share -> share.group() != group && share.tap().closed() < time);
     }
 
     /** Without a beat, this is what retries a frame that could not be made. */
     public void tick() {
-        if (!watches && (hurry.isOn() || !joins.isEmpty())) {
+        if (!watches && hurry.isOn()) {
             onBeat();
         }
     }
@@ -214,7 +229,7 @@ public final class FrameStream {
             return;
         }
         if (!writer.isUnderWay()) {
-            Frame next = maker.next(view, onBeat);
+            Frame next = watches ? maker.next(view, onBeat) : maker.nextOnDemand(view);
             if (next == null) {
                 return;
             }

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.ShareWindow;
 import dev.hawser.server.gateway.lane.OpenShare;
@@ -62,6 +63,17 @@ public final class Capture {
             closed = Math.min(closed, share.tap().closed());
         }
         return closed;
+    }
+
+    /** Returns all of one share's closed entries after a time, or null if its tail does not reach back so far. */
+    public static ToProcess.Excerpt.@Nullable Run runOf(OpenShare share, long time) {
+        long closed = share.tap().closed();
+        ShareWindow window = share.tap().window();
+        if (window == null || time < window.baseTime() || time < window.base().horizon()) {
+            return null;
+        }
+        return new ToProcess.Excerpt.Run(
+                share.id(), closed, window.tail().through(closed).after(time).encoded());
     }
 
     /**

@@ -160,7 +160,9 @@ public final class Lane {
         } else if (message instanceof ToLane.HotKey hot) {
             var hint = new ToProcess.HotKey(
                     hot.share(), hot.key(), services.catalog().gatewayOn(server));
-            services.turns().callerOf(hot.id()).ifPresent(caller -> caller.hint(hint, server == courier.self()));
+            services.turns().onHotKey(hot.id(), hint, server == courier.self());
+        } else if (message instanceof ToLane.TurnIsNext next) {
+            services.turns().take(next);
         } else if (message instanceof ToLane.Fenced fenced) {
             services.resolver().take(fenced);
         }

@@ -83,7 +83,6 @@ final class Session implements Caller {
         if (message instanceof ToGateway.Submit submit) {
             submit(submit.attempt(), bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
-            frames.prepareForTurn();
             services.turns().ask(turnTaker, ask, bytes);
         } else if (message instanceof ToGateway.EndTurn end) {
             services.turns().end(this, end.id());
@@ -93,6 +92,13 @@ final class Session implements Caller {
         } else if (message instanceof ToGateway.Have have) {
             ByteReader.require(!services.routes().isImpossible(have.view()), "a view lies far in the future");
             frames.skipTo(have.view());
+        } else if (message instanceof ToGateway.AskExcerpt ask) {
+            send(frames.excerptAfter(ask.view()));
+        } else if (message instanceof ToGateway.Hurry hurry) {
+            // Groups are asked to close the time, and nothing that a process sends may advance theirs.
+            frames.hurry(Math.min(hurry.time(), services.routes().clock().now()));
+        } else if (message instanceof ToGateway.Waited waited) {
+            services.turns().take(turnTaker, waited);
         } else if (message instanceof ToGateway.Leave) {
             ByteReader.require(hasNotice, "only a gateway that is closing can be left");
             leave();
@@ -107,6 +113,8 @@ final class Session implements Caller {
             if (message instanceof ToGateway.Admin admin && identity.isAdmin()) {
                 services.accessLog().onAdminCommand(identity, address, admin.command(), admin.arguments());
             }
+            ByteReader.require(
+                    !(shortcut && message instanceof ToGateway.Open), "a shortcut has only the shares of its hello");
             requests.take(message, bytes);
         }
     }
@@ -259,6 +267,18 @@ final class Session implements Caller {
     @Override
     public Timer afterFrame(long time, Runnable task) {
         return frames.afterFrame(time, task);
+    }
+
+    @Override
+    public boolean isBehindOutside(int group, long time) {
+        return frames.isBehindOutside(group, time);
+    }
+
+    @Override
+    public void onTurnIsNext() {
+        if (shortcut) {
+            send(new ToProcess.TurnIsNext());
+        }
     }
 
     @Override

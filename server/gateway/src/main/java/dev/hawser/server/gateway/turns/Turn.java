@@ -43,6 +43,11 @@ final class Turn {
     private long askedAtMicros;
     private long readyAtMicros;
     private boolean granted;
+
+    /** Whether the leader has called one of its keys hot, and has not yet been told of a wait. */
+    private boolean mayReportWait;
+
+    private boolean waitsForOtherGroups;
     private Timer frameWait = Timer.NONE;
     private Timer lease = Timer.NONE;
 
@@ -106,13 +111,30 @@ final class Turn {
         readyTime = Math.max(readyTime, time);
         if (notReady.isEmpty()) {
             readyAtMicros = routes.loop().nowMicros();
+            waitsForOtherGroups = mayReportWait && taker.caller.isBehindOutside(group, readyTime);
             frameWait = taker.caller.afterFrame(readyTime, this::grant);
         }
     }
 
     private void grant() {
+        if (waitsForOtherGroups) {
+            reportWait(routes.loop().nowMicros() - readyAtMicros);
+        }
         announce();
         lease = routes.loop().schedule(terms.leaseMicros, this::leave);
+    }
+
+    /** Notes that the leader has called one of the turn's keys hot. */
+    void markHot() {
+        mayReportWait = true;
+    }
+
+    /** Tells the leader of a hot key how long the turn waited for its view. In several groups, it could not tell whose doing that is. */
+    void reportWait(long micros) {
+        if (mayReportWait && requests.size() == 1 && micros > 0) {
+            mayReportWait = false;
+            requests.keySet().forEach(group -> routes.send(group, new ToGroup.HolderWaited(micros)));
+        }
     }
 
     private void announce() {

@@ -3,7 +3,9 @@ package dev.hawser.server.gateway.turns;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.TurnGranted;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
@@ -12,12 +14,12 @@ import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.TurnReady;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -122,9 +124,27 @@ public final class Turns {
         }
     }
 
-    /** Returns the session that has asked for the id's turn. */
-    public Optional<Caller> callerOf(TxId id) {
-        return Optional.ofNullable(turns.get(id)).map(turn -> turn.taker.caller);
+    /** Passes a leader's hint on to the session that has asked for the id's turn. */
+    public void onHotKey(TxId id, ToProcess.HotKey hint, boolean isLedHere) {
+        Turn turn = turns.get(id);
+        if (turn != null) {
+            turn.markHot();
+            turn.taker.caller.hint(hint, isLedHere);
+        }
+    }
+
+    public void take(ToLane.TurnIsNext next) {
+        Turn turn = turns.get(next.id());
+        if (turn != null) {
+            turn.taker.caller.onTurnIsNext();
+        }
+    }
+
+    public void take(TurnTaker taker, ToGateway.Waited waited) {
+        Turn turn = turns.get(waited.id());
+        if (turn != null && turn.taker == taker) {
+            turn.reportWait(waited.micros());
+        }
     }
 
     public void take(TurnReady ready) {

@@ -42,6 +42,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.waitForMarkMicros(),
                         store.lingerMicros(),
                         store.hotGapMicros(),
+                        store.maxLagMicros(),
                         feedTailBytes(store.feedTailBytes()),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))

@@ -68,7 +68,8 @@ public final class Leader {
         this.context = context;
         this.state = state;
         this.term = term;
-        margins = new Margins(context::nowMicros, context.clock());
+        margins = new Margins(
+                context::nowMicros, context.clock(), context.settings().maxLagMicros());
         stamps = new Stamps(state);
         batcher = new Batcher(context, replica, stamps, margins);
         var voter = new Voter(context.group(), state);
@@ -125,6 +126,8 @@ public final class Leader {
         } else if (message instanceof ToGroup.LeaveTurn leave) {
             turns.leave(leave.id(), leave.request());
             recheckAfterMessages();
+        } else if (message instanceof ToGroup.HolderWaited waited) {
+            margins.onHolderWaited(waited.micros());
         } else if (message instanceof ToGroup.Check check) {
             admission.onCheck(lane(server, check.lane()), check.attempt());
         } else if (message instanceof ToGroup.Fence fence) {
@@ -264,14 +267,19 @@ public final class Leader {
         }
 
         @Override
-        public void onLongQueue() {
-            margins.onLongQueue();
+        public void onNext(Mailbox lane, TxId id) {
+            // Only a shortcut has a use for this, and those end on the leader's own server.
+            if (lane.server() == context.courier().self()) {
+                context.courier().send(lane, new ToLane.TurnIsNext(id));
+            }
         }
 
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
-            for (ToLane.HotKey hint : hotKeys.onGrant(request, nowMicros())) {
-                context.courier().send(lane, hint);
+            List<ToLane.HotKey> hints = hotKeys.onGrant(request, nowMicros());
+            if (!hints.isEmpty()) {
+                margins.onHotTurn();
+                hints.forEach(hint -> context.courier().send(lane, hint));
             }
             context.courier().send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
         }

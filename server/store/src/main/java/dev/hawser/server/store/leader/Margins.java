@@ -5,16 +5,16 @@ import dev.hawser.server.peers.ClusterClock;
 import java.util.function.LongSupplier;
 
 /**
- * Suggests the times in a leader's batches, so that views wait as little as they can. Any choice is safe, since a commit
- * always gets a time above {@code last}. On a quiet group both are simply the present.
+ * Suggests the times in a leader's batches, so that views wait as little as they can. Any suggestion is safe. On a quiet group, both the
+ * stamp and the proposal are simply the present.
  *
- * <p>An undecided attempt holds the shares that it writes below its proposal. A busy group therefore proposes a time
- * that lies ahead by some <em>headroom</em>. The votes are usually in before the stamps get there, and the attempt has
- * then held nobody back.
+ * <p><b>Headroom.</b> An undecided attempt holds the shares that it writes below its proposal. A busy group therefore proposes a time
+ * that lies a little ahead. The votes are usually in before the stamps get there, and the attempt has then held nobody back.
  *
- * <p>The next writer in the queue for an object needs a view that holds the previous one's commit, and so waits for its
- * other groups to log that time too. A group with such a queue stamps its batches with a <em>lag</em>, at a time that the
- * others have logged already. Its views are older by as much. See {@code journal/closed-times.md}.
+ * <p><b>Lag.</b> The next writer of a hot object needs a view that holds the previous writer's commit, and so needs all its other
+ * shares up to that commit's time too. A group with a hot object therefore stamps its batches a little in the past, at a time that
+ * the writers already have. They say when they had to wait all the same. Each wait lengthens the lag and each turn shortens it, so it
+ * settles where the waits are a small part of a handoff. A slow group then delays this group's watchers once, and not every handoff.
  */
 final class Margins {
     /** Slower votes and rounds come from a fault, and say nothing of the usual. */
@@ -31,31 +31,36 @@ final class Margins {
     private static final long LONG_GAP_MICROS = Micros.ofMillis(100);
     private static final long MEMORY_MICROS = Micros.ofSeconds(2);
 
+    /** The mean wait for a view at which the lag settles. */
+    private static final long TOLERATED_WAIT_MICROS = 100;
+
     private final LongSupplier nowMicros;
+    private final long maxLagMicros;
     private final ClusterClock clock;
     private double voteWaitMicros;
     private double roundMicros;
     private double votesGapMicros = SLOWEST_MICROS;
     private long votesInAtMicros;
-    private long queuedAtMicros;
+    private long hotAtMicros;
+    private long lagMicros;
 
-    Margins(LongSupplier nowMicros, ClusterClock clock) {
+    Margins(LongSupplier nowMicros, ClusterClock clock, long maxLagMicros) {
+        this.maxLagMicros = maxLagMicros;
         this.nowMicros = nowMicros;
         this.clock = clock;
         votesInAtMicros = nowMicros.getAsLong() - MEMORY_MICROS;
-        queuedAtMicros = votesInAtMicros;
+        hotAtMicros = votesInAtMicros;
     }
 
     /** Returns the time for a batch that is proposed now. */
     long stamp() {
-        boolean viewsSpanGroups = isRecent(votesInAtMicros);
-        return clock.now() - (viewsSpanGroups && isRecent(queuedAtMicros) ? marginMicros() : 0);
+        return clock.now() - lagMicros();
     }
 
     /** Returns the proposal for the attempts that such a batch prepares. */
     long proposal() {
         boolean busy = voteWaitMicros > BUSY_PART * votesGapMicros && isRecent(votesInAtMicros);
-        return clock.now() + (busy ? marginMicros() : 0);
+        return clock.now() + (busy ? (long) (VOTE_WAITS * voteWaitMicros) : 0);
     }
 
     /** Returns how far ahead of its leader's clock a proposal can lie. */
@@ -76,12 +81,19 @@ final class Margins {
         votesInAtMicros = now;
     }
 
-    void onLongQueue() {
-        queuedAtMicros = nowMicros.getAsLong();
+    long lagMicros() {
+        return isRecent(hotAtMicros) ? lagMicros : 0;
     }
 
-    private long marginMicros() {
-        return (long) (VOTE_WAITS * voteWaitMicros);
+    /** Notes that a turn on a hot key has been granted. */
+    void onHotTurn() {
+        lagMicros = Math.max(0, lagMicros() - TOLERATED_WAIT_MICROS / 2);
+        hotAtMicros = nowMicros.getAsLong();
+    }
+
+    /** Takes up half of a holder's wait. One long wait is a stall of that holder alone, so it counts for little. */
+    void onHolderWaited(long micros) {
+        lagMicros = Math.min(maxLagMicros, lagMicros + Math.min(micros, maxLagMicros / 8) / 2);
     }
 
     private boolean isRecent(long atMicros) {

@@ -30,11 +30,9 @@ final class Queues {
     final Set<Ticket> atFront = new LinkedHashSet<>();
 
     private final Function<TxId, Ticket> tickets;
-    private final Runnable onLongQueue;
 
-    Queues(Function<TxId, Ticket> tickets, Runnable onLongQueue) {
+    Queues(Function<TxId, Ticket> tickets) {
         this.tickets = tickets;
-        this.onLongQueue = onLongQueue;
     }
 
     void join(Ticket ticket) {
@@ -82,9 +80,6 @@ final class Queues {
         ticket.ahead = ahead;
         ticket.hasBeenBehind = true;
         moveTo(Ticket.Stage.BEHIND, ticket);
-        if (ahead.stage == Ticket.Stage.BEHIND) {
-            onLongQueue.run();
-        }
         return true;
     }
 

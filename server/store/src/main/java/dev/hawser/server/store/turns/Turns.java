@@ -47,8 +47,8 @@ public final class Turns {
 
         void grant(Mailbox lane, ToGroup.QueueForTurn request, long time);
 
-        /** Hears that a ticket waits behind one that is itself waiting behind another. */
-        default void onLongQueue() {}
+        /** Hears that a ticket waits for nothing but a turn that has been granted. */
+        default void onNext(Mailbox lane, TxId id) {}
     }
 
     private final GroupState state;
@@ -61,7 +61,7 @@ public final class Turns {
     public Turns(GroupState state, Host host) {
         this.state = state;
         this.host = host;
-        queues = new Queues(id -> Objects.requireNonNull(tickets.get(id)), host::onLongQueue);
+        queues = new Queues(id -> Objects.requireNonNull(tickets.get(id)));
         threats = new Threats(queues, host::admitted);
     }
 
@@ -83,6 +83,9 @@ public final class Turns {
         var ticket = new Ticket(request, lane, host.nowMicros());
         tickets.put(request.id(), ticket);
         queues.join(ticket);
+        if (ticket.ahead != null && ticket.ahead.hasBeenGranted()) {
+            host.onNext(lane, request.id());
+        }
         return true;
     }
 
@@ -147,6 +150,7 @@ public final class Turns {
                 ticket.grantedAtMicros = host.nowMicros();
                 leases.start(ticket);
                 sendGrant(ticket);
+                ticket.behind.forEach(next -> host.onNext(next.lane, next.request.id()));
             }
         }
     }

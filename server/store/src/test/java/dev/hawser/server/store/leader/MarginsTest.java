@@ -9,9 +9,11 @@ import org.junit.jupiter.api.Test;
 class MarginsTest {
     private static final long ROUND_MICROS = Micros.ofMillis(2);
 
+    private static final long MAX_LAG_MICROS = Micros.ofMillis(30);
+
     private long now;
     private final ClusterClock clock = new ClusterClock(() -> now);
-    private final Margins margins = new Margins(() -> now, clock);
+    private final Margins margins = new Margins(() -> now, clock, MAX_LAG_MICROS);
 
     @Test
     void anOccasionalCommitOnSeveralGroupsWaitsForNoHeadroom() {
@@ -40,13 +42,29 @@ class MarginsTest {
     }
 
     @Test
-    void aGroupLagsOnlyWhileWritersQueue() {
-        exchangeVotesEvery(Micros.ofMillis(1));
-        margins.onLongQueue();
-        assertThat(clock.now() - margins.stamp()).isBetween(2 * ROUND_MICROS, 3 * ROUND_MICROS);
+    void theLagSettlesAtHowLateTheWritersOtherSharesAre() {
+        handOverWithOtherSharesLateBy(Micros.ofMillis(15));
+        assertThat(clock.now() - margins.stamp()).isBetween(14_500L, 15_500L);
 
-        exchangeVotesEvery(Micros.ofMillis(5));
+        handOverWithOtherSharesLateBy(Micros.ofMillis(4));
+        assertThat(clock.now() - margins.stamp()).isBetween(3_500L, 4_500L);
+    }
+
+    @Test
+    void theLagIsBoundedAndEndsWhenTheKeyCools() {
+        handOverWithOtherSharesLateBy(Micros.ofSeconds(1));
+        assertThat(clock.now() - margins.stamp()).isEqualTo(MAX_LAG_MICROS);
+
+        now += Micros.ofSeconds(3);
         assertThat(margins.stamp()).isEqualTo(clock.now());
+    }
+
+    private void handOverWithOtherSharesLateBy(long lateMicros) {
+        for (int turn = 0; turn < 500; turn++) {
+            now += Micros.ofMillis(10);
+            margins.onHotTurn();
+            margins.onHolderWaited(Math.max(0, lateMicros - margins.lagMicros()));
+        }
     }
 
     private void exchangeVotesEvery(long gapMicros) {
