@@ -24,6 +24,8 @@ We reasoned about these, and built only the last.
 | The same, with a cryptographic checksum | Unless it is guessed | Yes | Hashing on the path of every commit |
 | A stamp at the start of every 128 bytes | Always | Always | 3% more bytes, padding, and one more copy |
 
+Laying out a flush, checksum included, takes 0.3 µs for 3 KB and 100 µs for 1 MB (a plain loop, on a busy machine). With stamps, the outside check's counter reads 100.
+
 Stamps need no secret and no argument from probability. They assume that a disk does not tear a write inside 128 aligned bytes. The simulated disks do tear at 64, and there
 the checksum still finds it, as their clients are honest.
 
