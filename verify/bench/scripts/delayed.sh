@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Runs a command on this machine as if its processes were on separate ones: it gets a network of its own, in which every
+# packet on loopback is held for half of the round trip. It needs root, a C compiler and iproute2.
+#
+#   delayed.sh ROUND_TRIP_MS COMMAND...
+#   verify/bench/scripts/delayed.sh 1.5 ./hawser bench storm
+#
+# The command can reach nothing outside, so build first. It may be of any release, as it does not know of the delay.
+set -euo pipefail
+(($# >= 2)) || { sed -n '2,/^set/s/^# \?//p' "$0" >&2 && exit 2; }
+[[ -n ${DELAYED_NETWORK:-} ]] || DELAYED_NETWORK=1 exec unshare --net "$0" "$@"
+unset DELAYED_NETWORK
+source "$(dirname "$0")/delay-line.sh"
+
+ip link set lo mtu 60000 up
+start_delay_line "$(awk "BEGIN { printf \"%d\", $1 * 1000 / 2 }")" $((($(nproc) + 3) / 4))
+trap stop_delay_line EXIT
+tc qdisc add dev lo clsact
+tc filter add dev lo egress protocol ip u32 match u32 0 0 action mirred egress redirect dev delay0
+"${@:2}"
