@@ -28,6 +28,11 @@
     <module>server/launch</module>
     <module>client/testkit</module>
     <module>client/metrics</module>
+    <module>client/spring</module>
+    <module>client/spring-test</module>
+    <module>client/bom</module>
+    <module>examples/spring-service</module>
+    <module>examples/spring-service/boot-3.5</module>
     <module>verify/checker</module>
     <module>verify/simulation</module>
     <module>verify/rig</module>
@@ -43,6 +48,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- The starter is compiled against the oldest Spring Boot that it supports. -->
+    <spring-boot.version>3.5.16</spring-boot.version>
     <!-- Messages are records that carry bytes and are never compared; enums go on the wire by position. -->
     <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
     <!-- The launcher asks for "dir", and runs what it finds there. -->
@@ -94,6 +101,16 @@
       <dependency>
         <groupId>dev.hawser</groupId>
         <artifactId>hawser-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-metrics</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-spring-boot-starter</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

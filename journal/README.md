@@ -51,6 +51,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [collector](collector.md) | Which collector, and why does a cold start fall behind? |
 | [compiler](compiler.md) | Why is a server slow for seconds at anything new? |
 | [object-versions](object-versions.md) | How can a form say "only if unchanged", when copies keep no versions? |
+| [beside-applications](beside-applications.md) | How does the client live with an application's Netty, Micrometer and Spring? |
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [versions](versions.md) | How do we know that a format has changed? |

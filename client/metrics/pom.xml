@@ -12,6 +12,19 @@
   <artifactId>hawser-metrics</artifactId>
   <description>Micrometer meters for a client</description>
 
+  <dependencyManagement>
+    <dependencies>
+      <dependency>
+        <!-- The application brings its own Micrometer. Compiling against an old one keeps newer methods out. -->
+        <groupId>io.micrometer</groupId>
+        <artifactId>micrometer-bom</artifactId>
+        <version>1.13.15</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
+
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
@@ -20,7 +33,7 @@
     <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-core</artifactId>
-      <version>1.18.0</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>

@@ -4,6 +4,7 @@ import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
 import dev.hawser.Outcome;
+import dev.hawser.OutcomeListener;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -21,13 +22,19 @@ import java.util.concurrent.TimeUnit;
  *   <li>{@code hawser.client.state}: 1 for the current {@code state}, and 0 for the others.
  * </ul>
  */
-public final class HawserMetrics {
+public final class HawserMetrics implements OutcomeListener {
     private final MeterRegistry registry;
     private final Tags tags;
 
-    private HawserMetrics(MeterRegistry registry, Tags tags) {
+    /**
+     * Makes meters for a connection that something else builds. Pass this to {@link HawserBuilder#onOutcome}, and the
+     * connection to {@link #gauge}. {@link #connect} does all three.
+     *
+     * @param tags names and values in turn, which tell this connection from others in the registry
+     */
+    public HawserMetrics(MeterRegistry registry, String... tags) {
         this.registry = registry;
-        this.tags = tags;
+        this.tags = Tags.of(tags);
     }
 
     /**
@@ -37,13 +44,14 @@ public final class HawserMetrics {
      * @param tags names and values in turn, which tell this connection from others in the registry
      */
     public static Hawser connect(HawserBuilder builder, MeterRegistry registry, String... tags) {
-        var metrics = new HawserMetrics(registry, Tags.of(tags));
-        Hawser hawser = builder.onOutcome(metrics::record).connect();
+        var metrics = new HawserMetrics(registry, tags);
+        Hawser hawser = builder.onOutcome(metrics).connect();
         metrics.gauge(hawser);
         return hawser;
     }
 
-    private void record(String label, Outcome<?> outcome, long elapsedNanos) {
+    @Override
+    public void onOutcome(String label, Outcome<?> outcome, long elapsedNanos) {
         Tags labelled = tags.and("label", label);
         String kind = outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT);
         registry.timer("hawser.client.transactions", labelled.and("outcome", kind))
@@ -58,7 +66,8 @@ public final class HawserMetrics {
         return outcome instanceof Outcome.Aborted<?> aborted ? aborted.attempts() : 1;
     }
 
-    private void gauge(Hawser hawser) {
+    /** Registers the gauges of a connection's state and of its snapshot's age. */
+    public void gauge(Hawser hawser) {
         TimeGauge.builder("hawser.client.snapshot.age", hawser, TimeUnit.MILLISECONDS, HawserMetrics::ageMillis)
                 .tags(tags)
                 .register(registry);

@@ -2,13 +2,18 @@ package dev.hawser.net;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.net.channel.Sockets;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -19,7 +24,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final long ORIGIN_NANOS = System.nanoTime();
     private static final long CLOSE_WAIT_SECONDS = 10;
 
-    private final TurnTakingEventLoop eventLoop;
+    private final SingleThreadEventLoop eventLoop;
     private final Consumer<Throwable> onFailure;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private volatile boolean closed;
@@ -31,7 +36,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
      */
     public NettyLoop(String threadName, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-        this.eventLoop = new TurnTakingEventLoop(body -> new LoopThread(this, body, threadName), onFailure);
+        ThreadFactory threads = body -> new LoopThread(this, body, threadName);
+        this.eventLoop = Sockets.HAS_IO_HANDLERS ? TurnTakingEventLoop.create(threads, onFailure) : plainLoop(threads);
+    }
+
+    @SuppressWarnings("deprecation") // Netty 4.1 has no other way.
+    private static SingleThreadEventLoop plainLoop(ThreadFactory threads) {
+        // Through this type, the call compiles to a method that 4.1 has too.
+        EventLoopGroup group = new NioEventLoopGroup(1, threads);
+        return (SingleThreadEventLoop) group.next();
     }
 
     /** Returns the loop that the caller runs on, if any. */
@@ -74,7 +87,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public void execute(Runnable task) {
         try {
             if (!closed) {
-                eventLoop.execute(task);
+                // A plain loop would only log what the task throws.
+                eventLoop.execute(Sockets.HAS_IO_HANDLERS ? task : () -> runGuarded(task));
             }
         } catch (RejectedExecutionException closedMeanwhile) {
             // A closed loop drops its tasks, as a stopped process would.
@@ -84,8 +98,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public Timer schedule(long delayMicros, Runnable task) {
         try {
-            Future<?> scheduled =
-                    eventLoop.schedule(() -> eventLoop.runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
+            Future<?> scheduled = eventLoop.schedule(() -> runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
             return () -> scheduled.cancel(false);
         } catch (RejectedExecutionException alreadyClosed) {
             return () -> {};
@@ -104,6 +117,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
         var ended = eventLoop.shutdownGracefully(0, CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
         if (current() == null) {
             ended.awaitUninterruptibly(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    private void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable failure) {
+            onFailure.accept(failure);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.net;
 
 import dev.hawser.net.channel.Sockets;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
@@ -17,7 +18,12 @@ final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
 
     private final Consumer<Throwable> onFailure;
 
-    TurnTakingEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
+    /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
+    static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure) {
+        return new TurnTakingEventLoop(threads, onFailure);
+    }
+
+    private TurnTakingEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
     }
@@ -41,7 +47,7 @@ final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
         return ranAny;
     }
 
-    void runGuarded(Runnable task) {
+    private void runGuarded(Runnable task) {
         try {
             task.run();
         } catch (Throwable failure) {

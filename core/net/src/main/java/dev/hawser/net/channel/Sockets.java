@@ -27,7 +27,13 @@ import java.util.function.Consumer;
 
 /** Makes sockets: with epoll where it is available, as its timers are finer than a millisecond, and else with NIO. */
 public final class Sockets {
-    private static final boolean EPOLL = Epoll.isAvailable();
+    /**
+     * Whether Netty is 4.2 or later. An application may have 4.1, as Spring Boot 3 does, and then we use only its plain NIO
+     * loops. Its epoll classes are left alone, since they may be of another version than the rest.
+     */
+    public static final boolean HAS_IO_HANDLERS = hasClass("io.netty.channel.SingleThreadIoEventLoop");
+
+    private static final boolean EPOLL = HAS_IO_HANDLERS && Epoll.isAvailable();
 
     private static final ChannelOption<Integer> TCP_RTO_MIN_US = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
 
@@ -87,7 +93,7 @@ public final class Sockets {
      * holds up every view. Kernels before 6.15 lack the option, and keep their own setting.
      */
     public static void resendAfter(Channel channel, int micros) {
-        if (channel instanceof EpollSocketChannel) {
+        if (EPOLL && channel instanceof EpollSocketChannel) {
             try {
                 channel.config().setOption(TCP_RTO_MIN_US, micros);
             } catch (ChannelException unsupported) {
@@ -98,8 +104,17 @@ public final class Sockets {
 
     /** Halves the acknowledgements of a stream whose packets come closer together than so long. */
     public static void spareAcks(Channel channel, int gapMicros) {
-        if (channel instanceof EpollSocketChannel socket) {
+        if (EPOLL && channel instanceof EpollSocketChannel socket) {
             channel.pipeline().addFirst(new SparingAcks(socket, TimeUnit.MICROSECONDS.toNanos(gapMicros)));
+        }
+    }
+
+    private static boolean hasClass(String name) {
+        try {
+            Class.forName(name, false, Channel.class.getClassLoader());
+            return true;
+        } catch (ClassNotFoundException absent) {
+            return false;
         }
     }
 

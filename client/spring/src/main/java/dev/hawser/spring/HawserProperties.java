@@ -1,0 +1,45 @@
+package dev.hawser.spring;
+
+import java.io.File;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+
+/**
+ * The settings under {@code hawser}.
+ *
+ * @param addresses Servers to connect to, each as host:port.
+ * @param onlyGivenAddresses Whether to keep to the given addresses, as is right behind a proxy. Otherwise the cluster's
+ *     other servers are tried too.
+ * @param connectTimeout How long the application's start waits for a server before it fails.
+ * @param deadline How long a transaction or other call may take, reruns included.
+ * @param tls Whether to use TLS with the authorities that the JVM trusts.
+ * @param trust PEM file with the authorities to trust. Setting it turns TLS on.
+ * @param token Access token.
+ * @param tokenFile File that holds the access token. It is read again before the token expires.
+ */
+@ConfigurationProperties("hawser")
+public record HawserProperties(
+        @DefaultValue("127.0.0.1:7400") List<String> addresses,
+        @DefaultValue("false") boolean onlyGivenAddresses,
+        @DefaultValue("10s") Duration connectTimeout,
+        @DefaultValue("10s") Duration deadline,
+        @DefaultValue("false") boolean tls,
+        @Nullable File trust,
+        @Nullable String token,
+        @Nullable File tokenFile) {
+
+    public HawserProperties {
+        if (token != null && tokenFile != null) {
+            throw new IllegalArgumentException("Set hawser.token or hawser.token-file, but not both.");
+        }
+    }
+
+    /** Leaves out the token, which a record would print. */
+    @Override
+    public String toString() {
+        return "HawserProperties" + addresses;
+    }
+}

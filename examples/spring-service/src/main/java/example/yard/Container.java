@@ -1,0 +1,3 @@
+package example.yard;
+
+public record Container(String number, int weightKg) {}
