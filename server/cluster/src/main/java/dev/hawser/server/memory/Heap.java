@@ -10,10 +10,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * to, so it would refuse writes that fit, and go on refusing after a delete.
  */
 public final class Heap {
-    private static final int WARN_PERCENT = 50;
+    private static final int WARN_PERCENT = 40;
 
-    /** The rest is for logs, tails, work in progress, the writes that are under way, and the collector. */
-    private static final int FULL_PERCENT = 60;
+    /** The rest is for tails, work in progress, the writes that are under way, and the collector. */
+    private static final int FULL_PERCENT = 50;
 
     /** How full a heap is. */
     public enum Level {
@@ -67,12 +67,15 @@ public final class Heap {
 
     /**
      * Adds up the data. Reads must go on however full the server is, and a read makes the gateway copy a share. So room
-     * for a copy of all that the replicas hold counts as taken.
+     * for a copy of all that the replicas hold counts as taken. So does room for their logs, which grow to half the size
+     * of their data between checkpoints.
      */
     public Report report() {
         long storeBytes =
                 bytesByReplica.values().stream().mapToLong(Long::longValue).sum();
-        return new Report(storeBytes + (hasGateway ? Math.max(storeBytes, gatewayBytes) : 0), heapBytes);
+        long logBytes = storeBytes / 2;
+        long copyBytes = hasGateway ? Math.max(storeBytes, gatewayBytes) : 0;
+        return new Report(storeBytes + logBytes + copyBytes, heapBytes);
     }
 
     /** Tells whether the heap of any running server is full. Any gateway may hold any share, so then no group may grow. */

@@ -40,12 +40,12 @@ class FullHeapTest {
                 .contains("heap of server " + follower.id(), "will be refused");
 
         assertRefusedAsFull(storeUntilRefused());
-        assertThat(stored).isBetween(30, 34);
+        assertThat(stored).isBetween(18, 20);
         assertThat(problems()).singleElement().asString().contains("are refused");
         assertThat(run(tx -> files.get(tx, 0))).isInstanceOf(Outcome.Committed.class);
         assertThat(run(tx -> files.put(tx, 0, "y".repeat(PAPERS.length())))).isInstanceOf(Outcome.Committed.class);
 
-        for (int file = 0; file < 20; file++) {
+        for (int file = 0; file < 10; file++) {
             int removed = file;
             assertThat(run(tx -> files.delete(tx, removed))).isInstanceOf(Outcome.Committed.class);
         }
