@@ -25,4 +25,4 @@ Three servers took about 200 commits a second, and a preloaded library made one'
 groups. Once the disk answered again, `status` said that all was well.
 
 Prometheus 2.42 scraped that run, with the alerts' waiting times cut to seconds. No alert fired before the fault. During it `HawserDiskHangs`, `HawserReplicaFarBehind` and `HawserServerNotReady` did, for that
-server alone. The other 14 rules were evaluated without error, but never made to fire. Every query of the dashboard returned data. The dashboard has not been opened in Grafana.
+server alone. The other 14 rules were evaluated without error, but never made to fire. (The rule and the panel on data in the heap were written after that run.) Every query of the dashboard returned data. The dashboard has not been opened in Grafana.

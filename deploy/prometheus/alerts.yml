@@ -73,13 +73,13 @@ groups:
           description: "A full disk stops all replicas on that server."
 
       - alert: HawserHeapFilling
-        expr: min_over_time((sum by (job, instance) (jvm_memory_used_bytes{job=~"hawser.*", area="heap"}))[15m:1m]) / sum by (job, instance) (jvm_memory_max_bytes{job=~"hawser.*", area="heap"} > 0) > 0.7
-        for: 15m
+        expr: hawser_heap_data_ratio{job=~"hawser.*"} >= 0.4
+        for: 1m
         labels:
           severity: warning
         annotations:
-          summary: "The heap of {{ $labels.instance }} stays over 70% full"
-          description: "All data is in the heap. Give the server more memory, or add servers."
+          summary: "Data takes 40% or more of the heap of {{ $labels.instance }}"
+          description: "From 50%, writes that grow the data are refused. Delete some, raise 'memory', or add servers."
 
       - alert: HawserCommitsInDoubt
         expr: max by (job, group) (hawser_group_in_doubt{job=~"hawser.*"}) > 0

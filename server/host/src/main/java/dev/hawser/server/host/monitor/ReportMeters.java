@@ -35,6 +35,10 @@ final class ReportMeters {
         }
         gauge("hawser.disk.failed", Tags.empty(), report.diskFailure() == null ? 0 : 1);
         gauge("hawser.disk.hangs", Tags.empty(), report.diskHangs() ? 1 : 0);
+        gauge(
+                "hawser.heap.data.ratio",
+                Tags.empty(),
+                (double) report.heap().dataBytes() / report.heap().heapBytes());
         report.replicas().forEach(this::showReplica);
         if (report.gateway() != null) {
             showGateway(report.gateway());
