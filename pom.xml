@@ -35,6 +35,7 @@
     <module>examples/spring-service/boot-3.5</module>
     <module>verify/checker</module>
     <module>verify/simulation</module>
+    <module>verify/model</module>
     <module>verify/rig</module>
     <module>verify/torture</module>
     <module>verify/audit</module>

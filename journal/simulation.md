@@ -130,7 +130,7 @@ At first 2, 7, 12, 16 and 25 survived 1,500 seeds each.
   - 35 needs a successor whose cluster time is less than a pledge's reach beyond `last`, but an election alone takes longer than that, and every parcel carries a clock.
     The story has a lone replica restart, so that it takes its time from its log, and hands it an attempt that was sent before the pledge.
   - 37 needs a parcel that outlives a restart. The story keeps every answer to a gateway, and delivers them all to each later run. Either half of the check can be removed alone, and a story fails for each.
-  - No seed can reach 38, because the Java client sends guards only together with writes. The story speaks the wire format itself.
+  - No seed can reach 38, because the workloads send guards only together with writes. The story speaks the wire format itself.
 
 ## Coverage
 

@@ -1,0 +1,320 @@
+/*
+ * Raft with replicas that come back with an old or empty disk, while the members change (docs/replication.md).
+ *
+ * All logs together form a tree of entries, so a log is just the number of its last entry. Entries are numbered in the
+ * order in which they were made. An append may arrive at any time after it was sent, even when its leader is long gone.
+ * A vote or an acknowledgement stays with its receiver, who may act on it after the sender has lost its disk.
+ *
+ * The run starts with server 0 leading term 1, and entry 1 committed on all founders. Writes are durable at once. Any server
+ * may be sent entries, which covers learners.
+ *
+ * The properties: no term has two leaders, and every later leader and every later commit has all committed entries.
+ */
+
+#ifndef SERVERS
+#define SERVERS 3
+#endif
+#ifndef FOUNDERS
+#define FOUNDERS 3      /* The first so many servers are the voters at the start. */
+#endif
+#ifndef FEWEST
+#define FEWEST FOUNDERS /* No change leaves fewer voters. */
+#endif
+#ifndef TERMS
+#define TERMS 2
+#endif
+#ifndef ENTRIES
+#define ENTRIES 3       /* At most 7. */
+#endif
+#ifndef CHANGES
+#define CHANGES 0
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#ifndef LOSSES
+#define LOSSES 1        /* How many of the restarts may find an old or empty disk. */
+#endif
+#ifndef AT_ONCE
+#define AT_ONCE 1       /* How many servers may have lost data and not yet been readmitted. It must be a minority. */
+#endif
+#ifndef DISCARDS
+#define DISCARDS 0      /* How often a server that has been removed may discard its replica. */
+#endif
+
+/* Sets of servers, of entries and of terms are bit masks. */
+#define ONLY(x) (1 << (x))
+#define HAS(set, x) (((set) >> (x)) & 1)
+#define SIZE(s) (HAS(s, 0) + HAS(s, 1) + HAS(s, 2) + HAS(s, 3) + HAS(s, 4) + HAS(s, 5) + HAS(s, 6) + HAS(s, 7))
+#define IS_MAJORITY(some, voters) (2 * SIZE((some) & (voters)) > SIZE(voters))
+
+/* Entry 0 stands for the empty log. */
+typedef Entry {
+    byte term;
+    byte path;          /* Itself and all entries before it. */
+    byte voters;        /* As of this entry. A change takes effect when it is appended. */
+    byte commitThen     /* What its leader had committed when it made it. Each append that follows says at least that. */
+}
+Entry entries[ENTRIES + 1];
+byte made;
+
+#define HOLDS(log, e) HAS(entries[log].path, e)
+#define INDEX(e) (SIZE(entries[e].path) - 1)
+#define POSITION(e) (entries[e].term * 8 + INDEX(e))
+
+mtype = { FOLLOWER, CANDIDATE, LEADER };
+
+typedef Server {
+    /* On its disk. */
+    byte term;
+    bool voted;
+    byte log;
+    byte floor;         /* While it rejoins, it backs no log that ends before this position. */
+
+    mtype role = FOLLOWER;
+    bool rejoining;
+    byte madeAtStart;   /* While it rejoins: entries with higher numbers are fresh. */
+
+    /* As a candidate. */
+    byte granted;
+    byte trusted;       /* Those that were not rejoining when they voted. */
+    byte sameRun;       /* Those that have not restarted since. A leader keeps this if its election was unanimous. */
+
+    /* As a leader. */
+    byte commit;        /* The last entry of its own term that it has committed. */
+    byte acked[SERVERS];
+    byte countsFrom[SERVERS]    /* That acknowledgement counts once this entry, or a later one, is committed. */
+}
+Server servers[SERVERS];
+#define me servers[_pid]
+#define MY_VOTERS entries[me.log].voters
+
+byte committedByMaker;  /* The entries that were committed by the leaders who made them. */
+
+/* Only the properties and the bounds use these. */
+byte chosen, chosenInTerm, termsLed;
+byte amnesiacs;
+byte changes, restarts, losses, discards;
+
+inline follow(newTerm) {
+    me.voted = me.voted && me.term == newTerm;
+    me.term = newTerm;
+    me.role = FOLLOWER;
+    me.granted = 0; me.trusted = 0; me.sameRun = 0; me.commit = 0;
+    for (i : 0 .. SERVERS - 1) { me.acked[i] = 0; me.countsFrom[i] = 0 }
+    i = 0
+}
+
+inline makeEntry(newVoters) {
+    made++;
+    entries[made].term = me.term;
+    entries[made].path = entries[me.log].path | ONLY(made);
+    entries[made].voters = newVoters;
+    entries[made].commitThen = (me.commit > 0 -> me.commit : entries[me.log].commitThen);
+    me.log = made
+}
+
+inline restart() {
+    follow(me.term);
+    me.rejoining = true;
+    me.madeAtStart = made;
+#ifndef LEADER_IGNORES_A_NEW_RUN
+    for (i : 0 .. SERVERS - 1) { servers[i].sameRun = servers[i].sameRun & ~ONLY(_pid) }
+    i = 0
+#endif
+}
+
+inline voteFor(candidate) {
+    me.voted = true;
+    candidate.granted = candidate.granted | ONLY(_pid);
+    candidate.sameRun = candidate.sameRun | ONLY(_pid);
+#ifdef VOTES_COUNT_WHILE_REJOINING
+    candidate.trusted = candidate.trusted | ONLY(_pid)
+#else
+    candidate.trusted = candidate.trusted | (me.rejoining -> 0 : ONLY(_pid))
+#endif
+}
+
+#ifdef NO_FLOOR
+#define MAY_BACK(log) true
+#else
+#define MAY_BACK(log) (!me.rejoining || POSITION(log) >= me.floor)
+#endif
+
+#define IS_UNANIMOUS ((me.granted & MY_VOTERS) == MY_VOTERS)
+
+#ifdef COMMIT_ON_HALF
+#define MAY_COMMIT(holders) (2 * SIZE((holders) & MY_VOTERS) >= SIZE(MY_VOTERS))
+#else
+#define MAY_COMMIT(holders) IS_MAJORITY(holders, MY_VOTERS)
+#endif
+
+#if defined(CHANGE_BEFORE_THE_LAST_IS_COMMITTED)
+#define MAY_CHANGE (me.commit > 0)
+#elif defined(CHANGE_BEFORE_A_COMMIT_IN_THE_TERM)
+#define MAY_CHANGE (entries[(me.commit > 0 -> me.commit : entries[me.log].commitThen)].voters == MY_VOTERS)
+#else
+#define MAY_CHANGE (me.commit > 0 && entries[me.commit].voters == MY_VOTERS)
+#endif
+
+#ifdef READMIT_ON_AN_OLD_ENTRY
+#define FRESH_ENTRIES 255
+#else
+#define FRESH_ENTRIES (255 << (me.madeAtStart + 1))
+#endif
+
+inline found() {
+    entries[0].path = ONLY(0);
+    entries[0].voters = ONLY(FOUNDERS) - 1;
+    me.term = 1; me.role = LEADER;
+    makeEntry(MY_VOTERS);
+    me.commit = 1; committedByMaker = ONLY(1);
+    chosen = 1; chosenInTerm = 1; termsLed = ONLY(1);
+    for (i : 0 .. SERVERS - 1) {
+        if
+        :: i < FOUNDERS -> servers[i].term = 1; servers[i].voted = true; servers[i].log = 1
+        :: else -> servers[i].rejoining = true; servers[i].madeAtStart = 1
+        fi
+    }
+    i = 0
+}
+
+active [SERVERS] proctype Replica() {
+    byte i, other, sent, e, holders;
+    if
+    :: d_step { _pid == 0 -> found() }
+    :: made > 0
+    fi;
+end:
+    do
+    :: atomic { /* Stand, in any later term. */
+        me.term < TERMS && me.log > 0 && HAS(MY_VOTERS, _pid) && MAY_BACK(me.log) ->
+        select (e : me.term + 1 .. TERMS);
+        d_step { follow(e); me.role = CANDIDATE; voteFor(me); e = 0 }
+    }
+    :: atomic { /* Vote. */
+        select (other : 0 .. SERVERS - 1);
+        d_step {
+            if
+            :: servers[other].role == CANDIDATE && HAS(entries[servers[other].log].voters, _pid) &&
+                    (servers[other].term > me.term || (servers[other].term == me.term && !me.voted)) &&
+                    POSITION(servers[other].log) >= POSITION(me.log) && MAY_BACK(servers[other].log) ->
+                follow(servers[other].term);
+                voteFor(servers[other])
+            :: else
+            fi;
+            other = 0
+        }
+    }
+    :: d_step { /* Win. */
+        me.role == CANDIDATE && (IS_UNANIMOUS || (HAS(me.trusted, _pid) && IS_MAJORITY(me.trusted, MY_VOTERS))) ->
+        assert(!HAS(termsLed, me.term));
+        assert(me.term < chosenInTerm || HOLDS(me.log, chosen));
+        termsLed = termsLed | ONLY(me.term);
+        me.role = LEADER;
+        me.sameRun = (IS_UNANIMOUS -> me.sameRun : 0);
+        me.granted = 0; me.trusted = 0
+    }
+    :: d_step { me.role == LEADER && made < ENTRIES -> makeEntry(MY_VOTERS) }
+    :: atomic { /* Add or remove one voter. A leader that has to go hands over first. */
+        me.role == LEADER && made < ENTRIES && changes < CHANGES && MAY_CHANGE ->
+        select (other : 0 .. SERVERS - 1);
+        d_step {
+            if
+            :: other != _pid && SIZE(MY_VOTERS ^ ONLY(other)) >= FEWEST -> changes++; makeEntry(MY_VOTERS ^ ONLY(other))
+            :: else
+            fi;
+            other = 0
+        }
+    }
+    :: atomic { /* Take entries up to e, which a leader sent when its log ended at `sent`. */
+        select (sent : 1 .. made);
+        select (e : 1 .. sent);
+        if
+        :: HOLDS(sent, e) && entries[sent].term >= me.term && !(me.role == LEADER && entries[sent].term == me.term) ->
+            d_step {
+                follow(entries[sent].term);
+                me.log = (HOLDS(me.log, e) -> me.log : e);
+                if
+                :: me.rejoining && e < entries[sent].commitThen ->
+                    holders = entries[e].term * 8 + INDEX(entries[sent].commitThen);
+                    me.floor = (holders > me.floor -> holders : me.floor)
+                :: else
+                fi;
+                other = SERVERS;
+                for (i : 0 .. SERVERS - 1) {
+                    other = (servers[i].role == LEADER && servers[i].term == me.term -> i : other)
+                }
+            };
+            if
+            :: other < SERVERS && entries[e].term == me.term && e > servers[other].commit ->
+                servers[other].acked[_pid] = e;
+#ifndef ACKS_COUNT_WHILE_REJOINING
+                servers[other].countsFrom[_pid] =
+                    (me.rejoining && !HAS(servers[other].sameRun, _pid) -> me.madeAtStart + 1 : 0)
+#endif
+            :: skip /* The acknowledgement is lost. */
+            fi
+        :: else
+        fi;
+        i = 0; other = 0; sent = 0; e = 0; holders = 0
+    }
+    :: atomic { /* Commit. */
+        me.role == LEADER && me.commit < me.log ->
+        select (e : me.commit + 1 .. me.log);
+        d_step {
+            holders = ONLY(_pid);
+            for (i : 0 .. SERVERS - 1) {
+                holders = holders | (me.acked[i] >= e && me.commit >= me.countsFrom[i] -> ONLY(i) : 0)
+            }
+            if
+            :: entries[e].term == me.term && MAY_COMMIT(holders) ->
+                assert(HOLDS(e, chosen) || HOLDS(chosen, e));
+                if
+                :: !HOLDS(chosen, e) -> chosen = e; chosenInTerm = me.term
+                :: else
+                fi;
+                me.commit = e;
+                for (i : 1 .. e) {
+                    committedByMaker = committedByMaker | (entries[i].term == me.term -> ONLY(i) : 0)
+                }
+                for (i : 0 .. SERVERS - 1) { /* What can commit nothing more would only multiply the states. */
+                    me.countsFrom[i] = (me.acked[i] > e -> me.countsFrom[i] : 0);
+                    me.acked[i] = (me.acked[i] > e -> me.acked[i] : 0)
+                }
+            :: else
+            fi;
+            i = 0; e = 0; holders = 0
+        }
+    }
+    :: d_step { /* Be readmitted, on holding a fresh entry that is committed. */
+        me.rejoining && (entries[me.log].path & committedByMaker & FRESH_ENTRIES) != 0 ->
+        me.rejoining = false;
+        me.madeAtStart = 0;
+        amnesiacs = amnesiacs & ~ONLY(_pid)
+    }
+    :: d_step { restarts < RESTARTS -> restarts++; restart() }
+    :: atomic { /* Restart with an old or empty disk. */
+        restarts < RESTARTS && losses < LOSSES && SIZE(amnesiacs | ONLY(_pid)) <= AT_ONCE ->
+        select (e : 0 .. me.log);
+        d_step {
+            if
+            :: HOLDS(me.log, e) ->
+                restarts++; losses++;
+                amnesiacs = amnesiacs | ONLY(_pid);
+                me.log = e; me.term = entries[e].term; me.voted = false; me.floor = 0;
+                restart()
+            :: else
+            fi;
+            e = 0
+        }
+    }
+    :: d_step { /* Discard the replica, once its removal is committed. It keeps its term, its vote and a floor. */
+        discards < DISCARDS && me.log > 0 && !HAS(entries[chosen].voters, _pid) && entries[made].voters == entries[chosen].voters ->
+        discards++;
+        me.floor = (POSITION(me.log) > me.floor -> POSITION(me.log) : me.floor);
+        me.log = 0;
+        restart()
+    }
+    od
+}
