@@ -78,7 +78,7 @@ typedef Server {
     /* As a candidate. */
     byte granted;
     byte trusted;       /* Those that were not rejoining when they voted. */
-    byte sameRun;       /* Those that have not restarted since. A leader keeps this if its election was unanimous. */
+    byte sameRun;       /* Those that have not restarted since its poll. A leader keeps this if its election was unanimous. */
 
     /* As a leader. */
     byte commit;        /* The last entry of its own term that it has committed. */
@@ -111,10 +111,12 @@ inline makeEntry(newVoters) {
     entries[made].path = entries[me.log].path | ONLY(made);
     entries[made].voters = newVoters;
     entries[made].commitThen = (me.commit > 0 -> me.commit : entries[me.log].commitThen);
-    me.log = made
+    me.log = made;
+    printf("%d makes entry %d, with the voters %d\n", _pid, made, newVoters)
 }
 
 inline restart() {
+    printf("%d starts with term %d and log %d\n", _pid, me.term, me.log);
     follow(me.term);
     me.rejoining = true;
     me.madeAtStart = made;
@@ -125,9 +127,12 @@ inline restart() {
 }
 
 inline voteFor(candidate) {
+    printf("%d votes in term %d\n", _pid, me.term);
     me.voted = true;
-    candidate.granted = candidate.granted | ONLY(_pid);
+#ifdef VOTER_MAY_START_AFTER_THE_POLL
     candidate.sameRun = candidate.sameRun | ONLY(_pid);
+#endif
+    candidate.granted = candidate.granted | (!me.rejoining || HAS(candidate.sameRun, _pid) -> ONLY(_pid) : 0);
 #ifdef VOTES_COUNT_WHILE_REJOINING
     candidate.trusted = candidate.trusted | ONLY(_pid)
 #else
@@ -187,10 +192,10 @@ active [SERVERS] proctype Replica() {
     fi;
 end:
     do
-    :: atomic { /* Stand, in any later term. */
+    :: atomic { /* Stand, in any later term, after a poll that is taken to have reached everybody. */
         me.term < TERMS && me.log > 0 && HAS(MY_VOTERS, _pid) && MAY_BACK(me.log) ->
         select (e : me.term + 1 .. TERMS);
-        d_step { follow(e); me.role = CANDIDATE; voteFor(me); e = 0 }
+        d_step { printf("%d stands\n", _pid); follow(e); me.role = CANDIDATE; me.sameRun = ONLY(SERVERS) - 1; voteFor(me); e = 0 }
     }
     :: atomic { /* Vote. */
         select (other : 0 .. SERVERS - 1);
@@ -208,11 +213,12 @@ end:
     }
     :: d_step { /* Win. */
         me.role == CANDIDATE && (IS_UNANIMOUS || (HAS(me.trusted, _pid) && IS_MAJORITY(me.trusted, MY_VOTERS))) ->
+        printf("%d wins term %d with the votes %d\n", _pid, me.term, me.granted);
         assert(!HAS(termsLed, me.term));
         assert(me.term < chosenInTerm || HOLDS(me.log, chosen));
         termsLed = termsLed | ONLY(me.term);
         me.role = LEADER;
-        me.sameRun = (IS_UNANIMOUS -> me.sameRun : 0);
+        me.sameRun = (IS_UNANIMOUS -> me.sameRun & MY_VOTERS : 0);
         me.granted = 0; me.trusted = 0
     }
     :: d_step { me.role == LEADER && made < ENTRIES -> makeEntry(MY_VOTERS) }
@@ -235,6 +241,7 @@ end:
             d_step {
                 follow(entries[sent].term);
                 me.log = (HOLDS(me.log, e) -> me.log : e);
+                printf("%d takes entry %d in term %d\n", _pid, e, me.term);
                 if
                 :: me.rejoining && e < entries[sent].commitThen ->
                     holders = entries[e].term * 8 + INDEX(entries[sent].commitThen);
@@ -269,6 +276,7 @@ end:
             }
             if
             :: entries[e].term == me.term && MAY_COMMIT(holders) ->
+                printf("%d commits entry %d\n", _pid, e);
                 assert(HOLDS(e, chosen) || HOLDS(chosen, e));
                 if
                 :: !HOLDS(chosen, e) -> chosen = e; chosenInTerm = me.term
@@ -289,6 +297,7 @@ end:
     }
     :: d_step { /* Be readmitted, on holding a fresh entry that is committed. */
         me.rejoining && (entries[me.log].path & committedByMaker & FRESH_ENTRIES) != 0 ->
+        printf("%d is readmitted\n", _pid);
         me.rejoining = false;
         me.madeAtStart = 0;
         amnesiacs = amnesiacs & ~ONLY(_pid)
