@@ -32,7 +32,10 @@ incarnations that voted count at once in that term. Staggered restarts and mixes
 **A floor** covers old memberships. Servers that left a group and start afresh, or a sole founder halfway through replaying the history, could otherwise be
 "everyone" by a membership that is long gone. A replica durably notes how far the log is known to have reached, and backs no shorter one while it rejoins.
 
-The price: three replicas with one down cannot take a restart of another, and the argument above is not a machine-checked proof.
+The price: three replicas with one down cannot take a restart of another, and the argument above is not a proof.
+
+**A model later found a hole in it** ([models](models.md#what-they-found)). A vote says that its voter has left all earlier terms, but not that it has stayed out of later ones since.
+So a rejoining vote now counts only if the same incarnation answered the poll before the election.
 
 ## What the storms found
 

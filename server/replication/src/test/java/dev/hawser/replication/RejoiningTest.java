@@ -86,6 +86,51 @@ class RejoiningTest {
     }
 
     @Test
+    void votesFromBeforeAndAfterTheLossOfADiskDoNotMakeAnElectionUnanimous() {
+        // Server 2 stands, and server 3 votes for it. That vote is slow, and so is the request to server 1.
+        int term = cluster.node(1).status().term();
+        List<Network.Packet> slowRequests = cluster.network()
+                .capture(packet -> packet.from() == 2
+                        && packet.message() instanceof Message.VoteRequest request
+                        && request.ballot() == Message.Ballot.ELECTION
+                        && packet.to() == 1);
+        List<Network.Packet> votesForSecond = captureVotesFor(2, term + 1);
+        cluster.network().drop(packet -> packet.from() == 1 && !(packet.message() instanceof Message.Vote));
+        cluster.network().drop(packet -> packet.touches(1) && packet.touches(2));
+        cluster.await("server 3 to vote", () -> !votesForSecond.isEmpty());
+        cluster.node(2).loop().pauseFor(Micros.ofMillis(4_000));
+
+        // Server 3 stands in the next term, and server 1 votes for it. That vote is slow too.
+        List<Network.Packet> votesForThird = captureVotesFor(3, term + 2);
+        cluster.network().isolate(2);
+        cluster.await("server 1 to vote", () -> !votesForThird.isEmpty());
+        cluster.node(3).loop().pauseFor(Micros.ofMillis(6_000));
+
+        // Server 1 forgets that, and votes in the earlier term. Server 2 now has a vote from everybody.
+        cluster.node(1).restartWith(new MemoryDisk());
+        cluster.network().heal();
+        cluster.network().isolate(3);
+        cluster.runMillis(20);
+        slowRequests.forEach(cluster.network()::deliver);
+        cluster.runMillis(20);
+        votesForSecond.forEach(cluster.network()::deliver);
+        cluster.await("server 2 to win", () -> cluster.node(2).status().leader() == 2);
+        cluster.runMillis(100);
+        if (cluster.node(2).ledger().isLeading()) {
+            cluster.commit(1);
+        }
+
+        // Whatever servers 1 and 2 have committed, server 3 lacks it. It wins all the same.
+        cluster.network().heal();
+        cluster.network().isolate(2);
+        votesForThird.forEach(cluster.network()::deliver);
+        cluster.await("server 3 to win", () -> cluster.node(3).status().leader() == 3);
+        cluster.network().heal();
+        cluster.await("server 3 to lead", () -> cluster.node(3).ledger().isLeading());
+        cluster.commit(1);
+    }
+
+    @Test
     void aLeaderThatHasForgottenItsTermDoesNotWinItAgain() {
         MemoryDisk backup = cluster.node(1).disk().copy();
         List<Network.Packet> appends = cluster.network().capture(packet -> packet.message() instanceof Message.Append);
@@ -187,5 +232,13 @@ class RejoiningTest {
         pair.node(2).restartWith(new MemoryDisk());
 
         pair.commit(1);
+    }
+
+    /** Holds back the votes of a candidate's election, but not the answers to the poll before it. */
+    private List<Network.Packet> captureVotesFor(int candidate, int term) {
+        return cluster.network()
+                .capture(packet -> packet.to() == candidate
+                        && packet.message() instanceof Message.Vote
+                        && cluster.node(candidate).status().term() == term);
     }
 }

@@ -91,7 +91,7 @@ final class Election {
             }
             if (mayStand()) {
                 deadlineMicros = now + 2 * timeoutMicros();
-                canvass(begin(Ballot.POLL));
+                canvass(begin(Ballot.POLL, Map.of()));
             }
         } else if (tally != null
                 && tally.ballot() == Ballot.POLL
@@ -142,7 +142,7 @@ final class Election {
                 && request.last().equals(raft.log().last())
                 && !context.isRejoining()
                 && mayStand()) {
-            stand(Ballot.HANDOVER);
+            stand(Ballot.HANDOVER, Map.of());
         }
     }
 
@@ -167,14 +167,15 @@ final class Election {
                 && voters.indexOf(context.self) < voters.indexOf(candidate);
     }
 
-    private Tally begin(Ballot ballot) {
-        tally = new Tally(context.loop.random().nextLong(), ballot, raft.term(), raft.members(), context.isRejoining());
+    private Tally begin(Ballot ballot, Map<Integer, Long> polled) {
+        tally = new Tally(
+                context.loop.random().nextLong(), ballot, raft.term(), raft.members(), context.isRejoining(), polled);
         return tally;
     }
 
-    private void stand(Ballot ballot) {
+    private void stand(Ballot ballot, Map<Integer, Long> polled) {
         raft.stand();
-        Tally round = begin(ballot);
+        Tally round = begin(ballot, polled);
         long startMicros = context.listenedMicros();
         afterSyncingVote(() -> {
             if (round.equals(tally)) {
@@ -224,7 +225,7 @@ final class Election {
         if (!isCurrent(round)) {
             tally = null;
         } else if (round.isWon() && round.ballot() == Ballot.POLL) {
-            stand(Ballot.ELECTION);
+            stand(Ballot.ELECTION, round.incarnations());
         } else if (round.isWon()) {
             tally = null;
             lostInARow = 0;
