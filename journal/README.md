@@ -59,6 +59,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [operator-drill](operator-drill.md) | What happens when a stranger follows the operations guide under load? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
+| [models](models.md) | What does trying every order of events find, that random faults do not? |
+| [rig](rig.md) | What do torture and audit share, and what stays apart? |
 | [review](review.md) | What did reading find that the simulation did not? |
 | [torture](torture.md) | What did faults against real processes find? |
 | [audit](audit.md) | How can the promises be checked without knowing the implementation? |

@@ -1,0 +1,29 @@
+# One rig for real faults
+
+## The problem
+
+Torture and audit each had their own proxy, diary, rule for zones, way to give orders and way to run a client. Their judges are independent, which has found bugs. But a proxy that is written twice
+finds nothing more, and a new kind of fault had to be built twice. The server's distribution also carried all the checking tools.
+
+## What we did
+
+`verify/rig` holds the means: `Network` and `Proxy`, `Fleet`, `ClientProcess`, `Operator`, `Zones`, `Diary` and `Waits`. Each tool keeps its load, its judge, and the choice of which faults strike when,
+as one schedule for both would have changed both tests. Where the two differed, we kept the stricter:
+
+| | Kept | So this changed |
+|---|---|---|
+| Proxy | Torture's, where a cut holds back the start of a connection too | In the audit, a client or server that is cut off no longer learns that its peer is dead. A cut heals at once, and not within 10 ms. |
+| Zones | The audit's rule | Torture goes by the zones that were configured, not those in the status, and checks where replicas are as well as where they are wanted. |
+| Killing all servers | Torture's, which sends all signals before it waits for any | The audit used a thread for each. |
+| Status | Torture's, which reads it into the server's own records | The audit read the JSON by its fields' names, so it would have noticed a renamed field. It still writes its orders by hand. |
+
+The audit now also leaves a `diary.txt`, with times of day. No limit, duration, seed or workload changed.
+
+**The drill stays apart.** It is a shell script that types the guide's own commands into machines with systemd. It has no proxy, diary or client of its own to share, and going through Java would lose what it is for.
+
+`verify/tools` adds the demo and the tools to the `hawser` command, so `cli` and the server's distribution no longer depend on them. The demo tells the story of a small `peak`, so `examples/demo` uses the benchmark rather than a copy of it.
+
+## A port that was taken
+
+The first torture run on the new rig failed after five minutes, on a machine where many clusters ran at once. While a server was down, another process had taken its monitor's port, and it could not start again.
+`FreePorts` chose ports that were free at that moment, and nothing kept them. It now reserves each against other JVMs that use it, with a lock on one byte of a shared file.
