@@ -23,7 +23,7 @@ public final class Courier {
     private final Mesh mesh;
     private final Loop loop;
     private final ClusterClock clock;
-    private final Map<Mailbox, Parcel> parcels = new LinkedHashMap<>();
+    private final Map<Mailbox, ByteWriter> parcels = new LinkedHashMap<>();
     private final SpareWriters writers = new SpareWriters(MAX_SPARE_WRITERS);
     private boolean flushPosted;
 
@@ -38,27 +38,15 @@ public final class Courier {
     }
 
     public void send(Mailbox to, Message message) {
-        Parcel parcel = parcels.get(to);
-        if (parcel == null) {
-            parcel = message instanceof Circular circular
-                    ? new Parcel(ByteWriter.after(circular.parcel), false)
-                    : parcelOf(message);
-            parcels.put(to, parcel);
-        } else {
-            message.write(parcel.out);
-        }
-        if (parcel.out.size() >= FULL_PARCEL_BYTES) {
+        ByteWriter parcel = parcels.computeIfAbsent(to, unused -> writers.take().writeLong(clock.now()));
+        message.write(parcel);
+        if (parcel.size() >= FULL_PARCEL_BYTES) {
             parcels.remove(to);
-            mesh.send(to, seal(parcel));
+            mesh.send(to, writers.finish(parcel));
         } else if (!flushPosted) {
             flushPosted = true;
             loop.execute(this::flush);
         }
-    }
-
-    /** Encodes a message once, for sending to many. Those who get nothing else in the turn share one array. */
-    public Message circular(Message message) {
-        return new Circular(seal(parcelOf(message)));
     }
 
     /** Hands each message that reaches one of this server's mailboxes to the handler, on this courier's loop. */
@@ -78,36 +66,10 @@ public final class Courier {
         mesh.close(kind, number);
     }
 
-    private Parcel parcelOf(Message first) {
-        ByteWriter out = writers.take();
-        first.write(out.writeLong(clock.now()));
-        return new Parcel(out, true);
-    }
-
-    private byte[] seal(Parcel parcel) {
-        return parcel.reusable ? writers.finish(parcel.out) : parcel.out.toArray();
-    }
-
     private void flush() {
         flushPosted = false;
-        parcels.forEach((to, parcel) -> mesh.send(to, seal(parcel)));
+        parcels.forEach((to, parcel) -> mesh.send(to, writers.finish(parcel)));
         parcels.clear();
-    }
-
-    /** What is being collected for one mailbox. One that began as a circular is written on an array that others share. */
-    private record Parcel(ByteWriter out, boolean reusable) {}
-
-    private static final class Circular implements Message {
-        final byte[] parcel;
-
-        Circular(byte[] parcel) {
-            this.parcel = parcel;
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeRaw(parcel, Long.BYTES, parcel.length - Long.BYTES);
-        }
     }
 
     /** Takes the messages of a mailbox. */

@@ -117,16 +117,16 @@ public sealed interface ToGroup extends Message {
     }
 
     /**
-     * Asks for the group's feed, and acknowledges it. The feed pauses when 8 MB are unacknowledged, and lapses unless
+     * Asks for the group's feed, and acknowledges it. The feed pauses when a megabyte is unacknowledged, and lapses unless
      * this is repeated within two seconds.
      *
      * @param index the last index that the hub has, or 0 to start from now
      * @param rewind whether the hub has missed something, and wants all after the index again
      */
-    record Follow(long index, boolean rewind) implements ToGroup {
+    record Follow(long index, boolean rewind, FeedFilter filter) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(7).writeVarint(index).writeBoolean(rewind);
+            filter.write(out.writeByte(7).writeVarint(index).writeBoolean(rewind));
         }
     }
 
@@ -190,7 +190,7 @@ public sealed interface ToGroup extends Message {
                         in.readString(),
                         in.readList(Claim::read));
             case 6 -> new LeaveTurn(TxId.read(in), in.readInt());
-            case 7 -> new Follow(in.readVarint(), in.readBoolean());
+            case 7 -> new Follow(in.readVarint(), in.readBoolean(), FeedFilter.read(in));
             case 8 -> new Want(in.readInt(), in.readVarint());
             case 9 -> new AskLatest(in.readVarint());
             case 10 -> new AskCopy(in.readLong(), in.readInt(), in.readVarint(), in.readInt());

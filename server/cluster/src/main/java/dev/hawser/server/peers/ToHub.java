@@ -11,17 +11,20 @@ public sealed interface ToHub extends Message {
     /**
      * Continues a group's feed, for a hub that has exactly the previous index.
      *
+     * @param filter the number of the {@link FeedFilter} that chose the entries
      * @param closed for each share, nothing at or below its time will come in a later feed
      * @param entries pairs of a share (varint) and a {@code LogEntry}, in the order applied: they may lie above the
      *     closed time, and out of time order
      */
-    record Feed(int group, long previousIndex, long index, ClosedTimes closed, Slice entries) implements ToHub {
+    record Feed(int group, long previousIndex, long index, long filter, ClosedTimes closed, Slice entries)
+            implements ToHub {
         @Override
         public void write(ByteWriter out) {
             closed.write(out.writeByte(1)
                     .writeVarint(group)
                     .writeVarint(previousIndex)
-                    .writeVarint(index));
+                    .writeVarint(index)
+                    .writeLong(filter));
             out.writeSlice(entries);
         }
     }
@@ -34,6 +37,14 @@ public sealed interface ToHub extends Message {
         @Override
         public void write(ByteWriter out) {
             closed.write(out.writeByte(2).writeVarint(group).writeVarint(index));
+        }
+    }
+
+    /** Says that the feeds which follow use this filter. It spares the hub the wait for the next of them. */
+    record FilterSet(int group, long filter) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(7).writeVarint(group).writeLong(filter);
         }
     }
 
@@ -83,7 +94,14 @@ public sealed interface ToHub extends Message {
     static ToHub read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Feed(in.readInt(), in.readVarint(), in.readVarint(), ClosedTimes.read(in), in.readSlice());
+            case 1 ->
+                new Feed(
+                        in.readInt(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readLong(),
+                        ClosedTimes.read(in),
+                        in.readSlice());
             case 2 -> new FeedStart(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint());
             case 4 ->
@@ -91,6 +109,7 @@ public sealed interface ToHub extends Message {
                         in.readInt(), in.readLong(), in.readInt(), in.readBoolean(), in.readVarint(), in.readSlice());
             case 5 -> new Reached(in.readInt(), in.readVarint());
             case 6 -> new Pledge(in.readInt(), in.readVarint(), ClosedTimes.read(in));
+            case 7 -> new FilterSet(in.readInt(), in.readLong());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

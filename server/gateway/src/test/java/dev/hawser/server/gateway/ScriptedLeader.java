@@ -10,6 +10,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
@@ -50,7 +51,7 @@ final class ScriptedLeader {
     private final Scene scene;
     private final List<ToGroup> received = new ArrayList<>();
     private final Map<Integer, ShareObjects> shares = new HashMap<>();
-    private final TreeMap<Long, Feed> feedByPreviousIndex = new TreeMap<>();
+    private final TreeMap<Long, Step> feedByPreviousIndex = new TreeMap<>();
     private final Map<Long, FrozenCopy> copies = new HashMap<>();
     private final TreeMap<Long, Integer> sharesByProposal = new TreeMap<>();
     private int term = 1;
@@ -58,6 +59,9 @@ final class ScriptedLeader {
     private long last = 1;
     private ClosedTimes closed = ClosedTimes.of(last, new TreeMap<>());
     private long sentIndex;
+    private FeedFilter filter = new FeedFilter(0, List.of());
+
+    private record Step(ClosedTimes closed, byte[] entries) {}
 
     private record FrozenCopy(long index, List<byte[]> chunks) {}
 
@@ -157,12 +161,14 @@ final class ScriptedLeader {
         var held = new TreeMap<Integer, Long>();
         sharesByProposal.forEach((proposal, share) -> held.putIfAbsent(share, proposal - 1));
         closed = ClosedTimes.of(last, held);
-        feedByPreviousIndex.put(index, new Feed(group, index, index + 1, closed, Slice.of(entries)));
+        feedByPreviousIndex.put(index, new Step(closed, entries));
         index++;
         sendFeed();
     }
 
     private void follow(ToGroup.Follow follow) {
+        filter = follow.filter();
+        toHub(new ToHub.FilterSet(group, filter.number()));
         if (follow.rewind() || follow.index() == 0 || sentIndex == 0) {
             sentIndex = follow.index() == 0 ? -1 : follow.index();
         }
@@ -171,9 +177,18 @@ final class ScriptedLeader {
 
     private void sendFeed() {
         while (feeding && sentIndex != 0 && sentIndex < index) {
-            Feed next = feedByPreviousIndex.get(sentIndex);
-            toHub(next != null ? next : new ToHub.FeedStart(group, index, closed));
-            sentIndex = next != null ? next.index() : index;
+            Step next = feedByPreviousIndex.get(sentIndex);
+            toHub(
+                    next != null
+                            ? new Feed(
+                                    group,
+                                    sentIndex,
+                                    sentIndex + 1,
+                                    filter.number(),
+                                    next.closed,
+                                    filter.applyTo(next.entries))
+                            : new ToHub.FeedStart(group, index, closed));
+            sentIndex = next != null ? sentIndex + 1 : index;
         }
     }
 

@@ -1,17 +1,31 @@
 package dev.hawser.server.gateway.hub;
 
+import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Follow;
 import dev.hawser.server.peers.ToHub.Feed;
+import java.util.List;
+import java.util.SortedSet;
 import java.util.function.Consumer;
 
-/** The hub's place in one group's feed: it keeps the feed coming, and has what was lost sent again. */
+/**
+ * The hub's place in one group's feed: it keeps the feed coming, and has what was lost sent again.
+ *
+ * <p>The feed carries only the shares that the hub has asked for. Each change of those makes a new filter, and a share's entries count as
+ * complete only from the moment that the cursor <i>relies</i> on a filter which has it. From then on, a feed that was made with an earlier
+ * filter is treated as lost.
+ */
 final class FeedCursor {
     private static final int ACKNOWLEDGE_BYTES = 256 << 10;
     private static final int FIRST_STALL_TICKS = 3;
     private static final int MAX_STALL_TICKS = 24;
 
+    /** A hub with more of a group's shares than this takes them all, as the list goes with every acknowledgement. */
+    private static final int MAX_LISTED_SHARES = 1_024;
+
     private final Consumer<ToGroup> leader;
+    private FeedFilter filter;
+    private long reliedOn;
     private boolean started;
     private long index;
     private long unacknowledgedBytes;
@@ -19,8 +33,28 @@ final class FeedCursor {
     private int stalledTicks;
     private int stallLimitTicks = FIRST_STALL_TICKS;
 
-    FeedCursor(Consumer<ToGroup> leader) {
+    FeedCursor(Consumer<ToGroup> leader, long firstFilter) {
         this.leader = leader;
+        filter = new FeedFilter(firstFilter, List.of());
+        reliedOn = firstFilter;
+    }
+
+    /** Returns the number that the next filter will have. */
+    long nextFilter() {
+        return filter.number() + 1;
+    }
+
+    /** Asks for the entries of exactly these shares from now on. */
+    void askFor(SortedSet<Integer> shares) {
+        filter = new FeedFilter(nextFilter(), shares.size() > MAX_LISTED_SHARES ? List.of() : List.copyOf(shares));
+        follow(!started);
+    }
+
+    /** Accepts no earlier filter from now on. It returns false, and does nothing, if this one is not acceptable itself. */
+    boolean relyOn(long number) {
+        boolean acceptable = reliedOn <= number && number <= filter.number();
+        reliedOn = acceptable ? number : reliedOn;
+        return acceptable;
     }
 
     boolean isStarted() {
@@ -82,7 +116,7 @@ final class FeedCursor {
         rewind();
     }
 
-    void rewind() {
+    private void rewind() {
         rewound = true;
         stalledTicks = 0;
         follow(true);
@@ -103,6 +137,6 @@ final class FeedCursor {
 
     private void follow(boolean rewind) {
         unacknowledgedBytes = 0;
-        leader.accept(new Follow(started ? index : 0, rewind));
+        leader.accept(new Follow(started ? index : 0, rewind, filter));
     }
 }

@@ -13,11 +13,14 @@ import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.peers.ToHub.Feed;
 import dev.hawser.server.peers.ToHub.FeedStart;
 import dev.hawser.server.peers.ToHub.Pledge;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -26,7 +29,11 @@ final class FollowedGroup {
     /** Each share is looked after once in so many ticks, and not all at the same one. */
     private static final int SWEEP_TICKS = 10;
 
+    /** A share that will be in the feed from a filter on. */
+    private record Awaited(ShareTap tap, long filter) {}
+
     private final GatewaySettings settings;
+    private final Loop loop;
     private final GroupProgress progress;
     private final Folder folder;
     private final FeedCursor cursor;
@@ -39,6 +46,8 @@ final class FollowedGroup {
     private final List<HeldShare> unclosed = new ArrayList<>();
 
     private final List<HeldShare> settling = new ArrayList<>();
+    private final Deque<Awaited> awaited = new ArrayDeque<>();
+    private boolean filterPosted;
     private ClosedTimes closed = ClosedTimes.NONE;
     private long ticks;
 
@@ -54,7 +63,8 @@ final class FollowedGroup {
         this.settings = settings;
         this.progress = progress;
         this.folder = folder;
-        this.cursor = new FeedCursor(leader);
+        this.cursor = new FeedCursor(leader, loop.random().nextLong(1L << 62));
+        this.loop = loop;
         this.copier = new Copier(loop, leader, this::onLoaded);
         this.policy = new TailPolicy(settings);
     }
@@ -64,7 +74,7 @@ final class FollowedGroup {
     }
 
     boolean isInUse() {
-        return !shares.isEmpty();
+        return !shares.isEmpty() || !awaited.isEmpty();
     }
 
     Collection<HeldShare> shares() {
@@ -72,10 +82,34 @@ final class FollowedGroup {
     }
 
     void hold(ShareTap tap) {
-        if (!isInUse()) {
-            cursor.rewind();
+        awaited.add(new Awaited(tap, cursor.nextFilter()));
+        changeFilterSoon();
+    }
+
+    /** One open may bring thousands of shares, each in a task of its own, and one filter serves them all. */
+    private void changeFilterSoon() {
+        if (!filterPosted) {
+            filterPosted = true;
+            loop.execute(() -> {
+                filterPosted = false;
+                var wanted = new TreeSet<>(shares.keySet());
+                awaited.forEach(share -> wanted.add(share.tap().share()));
+                if (!wanted.isEmpty()) {
+                    cursor.askFor(wanted);
+                }
+            });
         }
-        load(tap);
+    }
+
+    /** Starts to collect the entries of the shares that a filter has, and tells whether feeds with that filter can be used. */
+    boolean takeFilter(long filter) {
+        if (!cursor.relyOn(filter)) {
+            return false;
+        }
+        while (!awaited.isEmpty() && awaited.element().filter() <= filter) {
+            load(awaited.remove().tap());
+        }
+        return true;
     }
 
     private void load(ShareTap tap) {
@@ -104,7 +138,7 @@ final class FollowedGroup {
     }
 
     void take(Feed feed) {
-        if (!cursor.continuesWith(feed)) {
+        if (!takeFilter(feed.filter()) || !cursor.continuesWith(feed)) {
             return;
         }
         byte[] array = feed.entries().array();
@@ -218,6 +252,7 @@ final class FollowedGroup {
         }
         shares.remove(share.tap().share());
         share.discard();
+        changeFilterSoon();
         return true;
     }
 

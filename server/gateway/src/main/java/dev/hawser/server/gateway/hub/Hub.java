@@ -155,6 +155,8 @@ public final class Hub {
         } else if (message instanceof Pledge pledge) {
             progress(pledge.group()).fed(false, loop.nowMicros());
             group(pledge.group()).take(pledge);
+        } else if (message instanceof ToHub.FilterSet set) {
+            group(set.group()).takeFilter(set.filter());
         } else if (message instanceof FeedStart start) {
             group(start.group()).take(start);
         } else if (message instanceof CopyChunk chunk) {

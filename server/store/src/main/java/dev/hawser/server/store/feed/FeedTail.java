@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last steps of a group's feed. Every replica keeps them, so that hubs carry on where they were after a failover. */
 public final class FeedTail {
-    private static final int STEP_OVERHEAD_BYTES = 128;
+    static final int STEP_OVERHEAD_BYTES = 128;
     private static final long HOLD_BYTES = 12;
 
     /** This much stays however old it is, so that a quiet group's hubs can resume after any absence. */

@@ -1,20 +1,20 @@
 package dev.hawser.server.store.feed;
 
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.FeedStep;
 import dev.hawser.server.store.safety.GroupState;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Sends the feed to the hubs that follow this group. A hub costs two numbers here, however far behind it is. */
+/** Sends each hub that follows this group the entries of the shares that it holds. A hub that falls behind costs no more than a window. */
 public final class Feeds {
     /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
     private static final int WINDOW_BYTES = 1 << 20;
@@ -27,9 +27,6 @@ public final class Feeds {
     private final Supplier<ClosedTimes> pledge;
     private final Map<Integer, Follower> followers = new LinkedHashMap<>();
 
-    /** As a rule all hubs are due the same step, so it is encoded once. */
-    private @Nullable EncodedStep lastSent;
-
     /** The pledge gives the closed times for the newest step, which may be later than those that it logged. */
     public Feeds(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge) {
         this.pledge = pledge;
@@ -40,60 +37,78 @@ public final class Feeds {
 
     public void onFollow(int server, ToGroup.Follow follow) {
         Follower follower = followers.get(server);
-        if (follower == null || follow.rewind() || follow.index() == 0) {
-            follower = new Follower(server);
+        boolean isNew = follower == null || follow.rewind() || follow.index() == 0;
+        if (follower == null || isNew) {
+            follower = new Follower(server, follow.filter());
             followers.put(server, follower);
         }
-        follower.acknowledged = Math.max(follower.acknowledged, follow.index());
-        follower.sent = Math.max(follower.sent, follow.index());
+        if (isNew || follower.filter.number() != follow.filter().number()) {
+            follower.filter = follow.filter();
+            context.sendToHub(
+                    server, new ToHub.FilterSet(context.group(), follow.filter().number()));
+        }
+        follower.acknowledge(follow.index());
         follower.heardAtMicros = context.nowMicros();
-        send(follower);
+        send(follower, pledge.get());
     }
 
     public void onApplied() {
-        followers.values().forEach(this::send);
+        ClosedTimes pledged = pledge.get();
+        followers.values().forEach(follower -> send(follower, pledged));
     }
 
     public void dropLapsed() {
         followers.values().removeIf(follower -> context.nowMicros() - follower.heardAtMicros > LAPSE_MICROS);
     }
 
-    private void send(Follower follower) {
-        while (follower.sent < state.index()) {
-            FeedStep step = follower.sent == 0 ? null : tail.after(follower.sent);
+    private void send(Follower follower, ClosedTimes pledged) {
+        while (follower.sentIndex < state.index()) {
+            FeedStep step = follower.sentIndex == 0 ? null : tail.after(follower.sentIndex);
             if (step == null) {
                 context.sendToHub(follower.server, new ToHub.FeedStart(context.group(), state.index(), state.closed()));
-                follower.sent = state.index();
-                follower.acknowledged = state.index();
-            } else if (tail.bytesAfter(follower.acknowledged) - tail.bytesAfter(follower.sent) < WINDOW_BYTES) {
-                context.sendToHub(follower.server, messageOf(step));
-                follower.sent = step.index();
+                follower.acknowledge(state.index());
+            } else if (follower.unacknowledgedBytes < WINDOW_BYTES) {
+                var feed = new ToHub.Feed(
+                        context.group(),
+                        step.previousIndex(),
+                        step.index(),
+                        follower.filter.number(),
+                        step.index() == state.index() ? pledged : step.closed(),
+                        follower.filter.applyTo(step.entries()));
+                context.sendToHub(follower.server, feed);
+                follower.onSent(step.index(), feed.entries().length() + FeedTail.STEP_OVERHEAD_BYTES);
             } else {
                 return;
             }
         }
     }
 
-    private Message messageOf(FeedStep step) {
-        if (lastSent == null || lastSent.index() != step.index()) {
-            ClosedTimes closed = step.index() == state.index() ? pledge.get() : step.closed();
-            var feed = new ToHub.Feed(
-                    context.group(), step.previousIndex(), step.index(), closed, Slice.of(step.entries()));
-            lastSent = new EncodedStep(step.index(), context.courier().circular(feed));
-        }
-        return lastSent.message();
-    }
-
-    private record EncodedStep(long index, Message message) {}
-
     private static final class Follower {
+        private record Sent(long index, int bytes) {}
+
         final int server;
-        long sent;
-        long acknowledged;
+        private final Deque<Sent> unacknowledged = new ArrayDeque<>();
+        FeedFilter filter;
+        long sentIndex;
+        long unacknowledgedBytes;
         long heardAtMicros;
 
-        Follower(int server) {
+        Follower(int server, FeedFilter filter) {
             this.server = server;
+            this.filter = filter;
+        }
+
+        void onSent(long index, int bytes) {
+            sentIndex = index;
+            unacknowledged.add(new Sent(index, bytes));
+            unacknowledgedBytes += bytes;
+        }
+
+        void acknowledge(long index) {
+            sentIndex = Math.max(sentIndex, index);
+            while (!unacknowledged.isEmpty() && unacknowledged.element().index() <= index) {
+                unacknowledgedBytes -= unacknowledged.remove().bytes();
+            }
         }
     }
 }
