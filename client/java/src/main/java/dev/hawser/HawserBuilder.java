@@ -1,6 +1,7 @@
 package dev.hawser;
 
 import dev.hawser.client.ClientSettings;
+import dev.hawser.client.ClientTuning;
 import dev.hawser.client.Connector;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,7 +134,8 @@ public final class HawserBuilder {
                         executor,
                         learnsGateways,
                         takesShortcuts,
-                        operator),
+                        operator,
+                        ClientTuning.DEFAULT),
                 List.copyOf(outcomeListeners));
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,12 +78,18 @@ public sealed interface Outcome<T extends @Nullable Object> {
      * It was not applied and never will be, because the cluster could not or would not take it.
      *
      * @param message what happened, and what to do
+     * @param retryAfter how long to wait before trying again, if it was refused as {@link RefusalReason#OVERLOADED} or for a
+     *     view that stood still, and otherwise zero. Calls that are tried again sooner count as more overload
      */
-    record Refused<T extends @Nullable Object>(TransactionId id, RefusalReason reason, String message)
-            implements Outcome<T> {
+    record Refused<T extends @Nullable Object>(
+            TransactionId id, RefusalReason reason, String message, Duration retryAfter) implements Outcome<T> {
+        public Refused(TransactionId id, RefusalReason reason, String message) {
+            this(id, reason, message, Duration.ZERO);
+        }
+
         @Override
         public T orThrow() {
-            throw new RefusedException(id, reason, message);
+            throw new RefusedException(id, reason, message, retryAfter);
         }
     }
 

@@ -28,7 +28,8 @@ public record ClientSettings(
         Executor executor,
         boolean learnsGateways,
         boolean takesShortcuts,
-        boolean operator) {
+        boolean operator,
+        ClientTuning tuning) {
 
     /** Far enough off to mean never, and near enough that sums of it cannot overflow. */
     private static final long LONGEST_WAIT_MICROS = Micros.of(Duration.ofDays(3650));

@@ -62,7 +62,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
         openings = new Openings(loop, requests, views, intake::tellMainSession);
-        calls = new Calls(loop, connection, shortcuts, views, ids, requests);
+        calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests);
         bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings);
     }

@@ -59,7 +59,17 @@ abstract class ClientStory {
     final HawserClient start(List<String> addresses, boolean learnsGateways) {
         Duration patience = Duration.ofSeconds(10);
         var settings = new ClientSettings(
-                addresses, patience, patience, () -> token, false, null, loop, learnsGateways, true, false);
+                addresses,
+                patience,
+                patience,
+                () -> token,
+                false,
+                null,
+                loop,
+                learnsGateways,
+                true,
+                false,
+                ClientTuning.DEFAULT);
         HawserClient started = HawserClient.start(settings, loop, gateway);
         gateway.take(ToGateway.Hello.class);
         return started;

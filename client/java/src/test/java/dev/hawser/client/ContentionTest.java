@@ -243,29 +243,6 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
-    void whereWaitsAreLongATurnHoldsOtherSharesOnlyAfterASecondLoss() {
-        Runnable copySlot = () -> client.runAsync(tx -> write(tx, "berth", "slot", read(tx, "yard", "slot")));
-        copySlot.run();
-        deny(submitted(), Denial.Reason.CONFLICT, 7);
-        ToGateway.AskTurn slow = asked();
-        assertThat(slow.claims()).hasSize(2);
-        loop.passMillis(1_000);
-        gateway.send(grantOf(slow));
-        commit(submitted(), 101);
-
-        copySlot.run();
-        deny(submitted(), Denial.Reason.CONFLICT, 8);
-        ToGateway.AskTurn narrow = asked();
-        assertThat(narrow.claims()).containsExactly(READS_SLOT);
-
-        gateway.send(grantOf(narrow));
-        deny(submitted(), Denial.Reason.BLOCKED, 8);
-        ToGateway.AskTurn whole = asked();
-        assertThat(whole.claims()).isEqualTo(slow.claims());
-        assertThat(whole.rank()).isEqualTo(8);
-    }
-
-    @Test
     void aBlockedAddAlsoClaimsARead() {
         client.runAsync(tx -> Raw.writer(tx, "yard").write(new Change.Add(Key.of("slot"), 1)));
         deny(submitted(), Denial.Reason.BLOCKED, 7);

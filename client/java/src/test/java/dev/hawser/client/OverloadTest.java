@@ -8,6 +8,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -53,6 +54,24 @@ class OverloadTest extends ClientStory {
         run(3, () -> start(5));
         assertThat(atCluster).isEmpty();
         assertThat(bodiesRun + failed.size()).isEqualTo(started);
+    }
+
+    @Test
+    void refusalsSayWhenToTryAgainAndStopWithTheOverloadAndOpensWorkThroughout() {
+        run(2, () -> start(5));
+        run(12, () -> start(20));
+        assertThat(failed)
+                .isNotEmpty()
+                .allSatisfy(outcome -> assertThat(((Outcome.Refused<?>) outcome).retryAfter())
+                        .isBetween(Duration.ofMillis(500), Duration.ofSeconds(6)));
+
+        var opening = client.openAsync(List.of("gate"));
+        gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(3)), end(++time));
+        assertThat(done(opening)).hasSize(1);
+
+        failed.clear();
+        run(3, () -> start(9));
+        assertThat(failed).isEmpty();
     }
 
     @Test

@@ -251,6 +251,7 @@ class ShortcutTest extends ClientStory {
 
     @Test
     void aShortcutThatLacksAShareIsNotUsed() {
+        gateway.keepsViewFresh = true;
         leader.unavailable = List.of(YARD);
         loop.passMillis(2_000);
 

@@ -31,7 +31,7 @@ public final class Bodies {
     private final Views views;
     private final TransactionIds ids;
     private final Calls calls;
-    private final Door door;
+    private final Admission admission;
 
     public Bodies(
             ClientSettings settings,
@@ -48,7 +48,7 @@ public final class Bodies {
         this.views = views;
         this.ids = ids;
         this.calls = calls;
-        this.door = calls.door;
+        this.admission = calls.admission;
     }
 
     /** Tells whether the calling thread is running a transaction's body. */
@@ -70,9 +70,16 @@ public final class Bodies {
     }
 
     /** What both kinds of caller do on the body's thread. */
-    private abstract class Runner implements Call.Caller {
+    private abstract class Runner implements Caller {
         final Call call;
         private final Function<Transaction, ? extends @Nullable Object> body;
+        private volatile int runs;
+        private boolean knownToLoop;
+        private long inBodyMicros;
+
+        // Given by the loop, which then hands the call to the body's thread.
+        private int attempt = 1;
+        private long rank;
 
         Runner(TransactionOptions options, Function<Transaction, ? extends @Nullable Object> body) {
             if (INSIDE_BODY.get()[0]) {
@@ -82,22 +89,37 @@ public final class Bodies {
             this.body = Objects.requireNonNull(body);
             TransactionId given = options.id();
             TxId id = given == null ? ids.mint() : TransactionIds.toKernel(given);
-            long now = loop.nowMicros();
             Duration deadline = Objects.requireNonNullElse(options.deadline(), settings.deadline());
-            call = new Call(id, options, now, now + ClientSettings.toMicros(deadline), this);
+            call = new Call(calls, id, options, ClientSettings.toMicros(deadline), this);
         }
+
+        @Override
+        public final int runs() {
+            return runs;
+        }
+
+        @Override
+        public final void runAgain(int nextAttempt, long nextRank, boolean amongMany) {
+            attempt = nextAttempt;
+            rank = nextRank;
+            wake(amongMany);
+        }
+
+        /** Has the body's thread run it. */
+        abstract void wake(boolean amongMany);
 
         /** Ends a call that the loop has never seen, or can no longer be told of. */
         abstract void endHere(Ending ending);
 
         /** Counts the call in, and tells whether it may start now. */
         final boolean admit() {
-            String overload = door.countIn();
-            if (overload != null) {
-                endHere(call.refused(RefusalReason.OVERLOADED, overload));
+            if (!admission.countIn()) {
+                endHere(call.diagnosis.refused(RefusalReason.OVERLOADED, Admission.TOO_MANY_CALLS));
+            } else if (admission.defersBodies() && admission.refuses(call.timing.allowedMicros)) {
+                endHere(call.diagnosis.refusedByAdmission());
             } else if (call.options.id() != null
                     && !(TransactionIds.isWellFormed(call.publicId) && ids.spend(call.id))) {
-                endHere(call.refused(
+                endHere(call.diagnosis.refused(
                         RefusalReason.INVALID,
                         "Its id has been used before, and an id serves one transaction. Resolve it to learn the "
                                 + "earlier outcome, and take a new id to run the work again."));
@@ -110,7 +132,7 @@ public final class Bodies {
         }
 
         final void countOut() {
-            door.countOut();
+            admission.countOut();
         }
 
         final void runAndHandOver() {
@@ -118,23 +140,25 @@ public final class Bodies {
         }
 
         final boolean mustWait() {
-            return !call.knownToLoop && (door.hasQueue() || !ViewWaits.hasReachedToken(views.latest(), call));
+            return !knownToLoop && (admission.defersBodies() || !call.hasReachedToken());
         }
 
         final void handOver(Run run) {
-            boolean knownToLoop = call.knownToLoop;
-            call.knownToLoop = true;
-            if (!knownToLoop && run instanceof Run.Settled settled) {
+            boolean wasKnown = knownToLoop;
+            long tookMicros = inBodyMicros;
+            knownToLoop = true;
+            inBodyMicros = 0;
+            if (!wasKnown && run instanceof Run.Settled settled) {
                 endHere(settled.ending());
-            } else if (!inbox.post(() -> calls.onRun(call, run)) && !knownToLoop) {
-                endHere(calls.refusalAfterClose(call));
+            } else if (!inbox.post(() -> calls.onRun(call, run, tookMicros)) && !wasKnown) {
+                endHere(call.diagnosis.unreachable());
             }
         }
 
         private Run run() {
             while (true) {
-                int number = call.runs + 1;
-                call.runs = number;
+                int number = runs + 1;
+                runs = number;
                 var draft = new Draft(call.publicId, number, views);
                 try {
                     Object value = applyBody(draft);
@@ -142,7 +166,7 @@ public final class Bodies {
                         return seal(draft, value);
                     }
                 } catch (Submission.Unsendable unsendable) {
-                    return new Run.Settled(call.refused(unsendable.reason, unsendable.advice));
+                    return new Run.Settled(call.diagnosis.refused(unsendable.reason, unsendable.advice));
                 } catch (Throwable thrown) {
                     if (draft.stop() == null && draft.useByAnotherThread() == null) {
                         return new Run.Settled(Ending.threw(thrown));
@@ -169,12 +193,12 @@ public final class Bodies {
             } finally {
                 inside[0] = wasInside;
                 draft.end();
-                call.bodyMicros += loop.nowMicros() - startMicros;
+                inBodyMicros += loop.nowMicros() - startMicros;
             }
         }
 
         private Run seal(Draft draft, @Nullable Object value) {
-            var submission = new Submission(draft, call.id, call.nextAttempt, call.rank, ids.heardThrough(call.id));
+            var submission = new Submission(draft, call.id, attempt, rank, ids.heardThrough(call.id));
             // Looked at here, so that a busy loop need not.
             draft.overwrittenIn(views.latest());
             return new Run.Ready(draft, submission, value);
@@ -199,7 +223,7 @@ public final class Bodies {
             while ((result = ending) == null) {
                 if (Thread.interrupted()) {
                     interrupted = true;
-                    inbox.post(() -> calls.giveUp(call));
+                    inbox.post(call::giveUp);
                 } else if (mustRun && !interrupted) {
                     mustRun = false;
                     runAndHandOver();
@@ -216,14 +240,14 @@ public final class Bodies {
         /** Sending for a thread that will not wait would only make an unknown outcome. */
         private void runUnlessInterrupted() {
             if (thread.isInterrupted()) {
-                endHere(call.refused(RefusalReason.UNAVAILABLE, "Its thread had been interrupted."));
+                endHere(call.diagnosis.refused(RefusalReason.UNAVAILABLE, "Its thread had been interrupted."));
             } else {
                 runAndHandOver();
             }
         }
 
         @Override
-        public void runAgain() {
+        void wake(boolean amongMany) {
             mustRun = true;
             LockSupport.unpark(thread);
         }
@@ -255,23 +279,26 @@ public final class Bodies {
             if (mustWait()) {
                 handOver(new Run.Deferred());
             } else {
-                runAgain();
+                execute();
             }
         }
 
-        @Override
-        public void runAgain() {
+        private void execute() {
             try {
                 settings.executor().execute(this::runAndHandOver);
             } catch (RejectedExecutionException rejected) {
-                handOver(new Run.Settled(call.refused(
+                handOver(new Run.Settled(call.diagnosis.refused(
                         RefusalReason.OVERLOADED, "The connection's executor is full, or has been shut down.")));
             }
         }
 
         @Override
-        public void runAgainWithOthers() {
-            completions.add(this::runAgain);
+        void wake(boolean amongMany) {
+            if (amongMany) {
+                completions.add(this::execute);
+            } else {
+                execute();
+            }
         }
 
         @Override

@@ -1,266 +1,499 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.AbortReason;
-import dev.hawser.Conflict;
 import dev.hawser.Outcome;
+import dev.hawser.Outcome.Visibility;
 import dev.hawser.RefusalReason;
+import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
-import dev.hawser.client.connection.Problems;
-import dev.hawser.client.connection.Requests;
-import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.safety.Attempts;
+import dev.hawser.client.transaction.Admission.Load;
+import dev.hawser.client.view.ShareHandle;
+import dev.hawser.client.view.View;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.wire.Problem;
-import java.util.ArrayList;
-import java.util.List;
+import dev.hawser.kernel.wire.ToProcess;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One call of {@code transact}. The loop and the thread that runs the body take turns with it: the loop hands it over
- * with {@link Caller#runAgain}, and gets the {@link Run} back through its inbox.
+ * One call of {@code transact}, from the first run of its body to its outcome. It decides what comes after each run and each
+ * answer: to be sent, to wait for something, to run again, or to end. Only its final fields may be used off the loop.
  */
 final class Call {
-    /** What the call is waiting for. */
-    enum Stage {
-        /** The sole use of its id, which another process minted. Its body has not run yet. */
-        ADOPTING,
-        /** The view to reach the time that it is ordered after. Its body has not run yet. */
-        AWAITING_TOKEN,
-        /** Its body, which runs or is about to. */
-        RUNNING,
-        /** A session with room for its attempt. Its body may not have run yet. */
-        UNSENT,
-        /** The answer to its attempt. This is the only stage in which its outcome can be unknown. */
-        SENT,
-        /** Other calls of this process that use the same keys. */
-        IN_LINE,
-        /** A place among the calls of this process that hunt for free keys in a share. */
-        IN_LOBBY,
-        AWAITING_TURN,
-        /** The frames that came with its turn to be published. Until then a rerun would only lose again. */
-        HELD_BACK,
-        AWAITING_CHANGE,
-        IN_DOUBT,
-        /** The view to hold its commit. */
-        COMMITTED,
-        DONE
-    }
-
-    /** Whoever made the call, as the loop sees it. */
-    interface Caller {
-        void runAgain();
-
-        /** Is {@link #runAgain} for one of many, whose threads the loop should not wake one by one. */
-        default void runAgainWithOthers() {
-            runAgain();
-        }
-
-        void end(Ending ending);
-    }
-
-    private static final Logger LOG = LoggerFactory.getLogger(Call.class);
-
     final TxId id;
     final TransactionId publicId;
     final TransactionOptions options;
-    final long startMicros;
-    final long deadlineMicros;
-    final Caller caller;
+    final Timing timing;
+    final Diagnosis diagnosis;
 
-    // Written by the loop, and read by the next run.
-    int nextAttempt = 1;
-    long rank;
+    private final Calls calls;
+    private final Caller caller;
+    private final Attempts attempts = new Attempts();
+    private final Delivery delivery;
+    private final Lines.Member lines;
+    private final Patience patience;
+    private final Turn turn;
 
-    // Written by the body's thread.
-    volatile int runs;
-    boolean knownToLoop;
-
-    /** How long all its runs have spent in the body. */
-    long bodyMicros;
-
-    // The rest belongs to the loop.
-    Stage stage = Stage.RUNNING;
-    long stageSinceMicros;
-    private boolean reported;
-
-    /** How many runs had begun when the loop last asked for another. */
-    int runsBefore;
-
-    /** How long its slowest run took, the wait for a thread included. */
-    long runMicros;
-
-    /** How much of its last run was spent outside the body, waiting for the executor and then for the loop. */
-    long threadWaitMicros;
-
-    private long bodyMicrosBefore;
-
-    /** The view's time when the loop first saw the call. It can only commit later than that. */
-    long earliestTime;
+    private Stage stage = Stage.RUNNING;
+    private Load load = Load.NONE;
+    private boolean wasLetIn;
+    private boolean callerIsTold;
 
     /** The last run's draft, kept only while its reads may have to be compared with a later view. */
-    @Nullable
-    Draft draft;
+    private @Nullable Draft draft;
 
-    @Nullable
-    Submission submission;
-
-    /** The size of the submission's message. It is here since the submission has left the cache by the time of the verdict. */
-    int messageBytes;
-
-    @Nullable
-    Object value;
-
-    /** Whether it has had its place in the window. Work that has been begun is finished ahead of new work. */
-    boolean admitted;
-
-    boolean waitedForRoom;
-
-    /** Whether it takes up room in the window. */
-    boolean takesRoom;
-
-    long sentMicros;
-    int copiesSent;
-    long resendAtMicros;
-    long commitTime;
-
-    /** What other transactions last did to hold it up, if they have done anything. */
-    @Nullable
-    AbortReason obstacle;
-
-    @Nullable
-    Spot contested;
-
-    final List<Line> lines = new ArrayList<>(4);
-    int linesAwaited;
-
-    /** Where it seeks, or waits to. */
-    Lobbies.@Nullable Lobby lobby;
-
-    /** The queue of {@link Crowds} in which it waits, or last waited. */
-    @Nullable
-    Object crowd;
-
-    final Patience patience = new Patience();
-
-    @Nullable
-    Turn turn;
-
-    /** Its place in the leaders' queues, once it has asked for a turn on some key. */
-    KeptPlaces.@Nullable Place place;
-
-    Requests.@Nullable Request adoption;
-
-    Call(TxId id, TransactionOptions options, long startMicros, long deadlineMicros, Caller caller) {
+    Call(Calls calls, TxId id, TransactionOptions options, long allowedMicros, Caller caller) {
+        this.calls = calls;
         this.id = id;
         this.publicId = TransactionIds.toPublic(id);
         this.options = options;
-        this.startMicros = startMicros;
-        this.deadlineMicros = deadlineMicros;
         this.caller = caller;
-        stageSinceMicros = startMicros;
+        timing = new Timing(calls, allowedMicros);
+        diagnosis = new Diagnosis(calls, this);
+        delivery = new Delivery(calls, this, attempts);
+        lines = calls.lines.new Member(this);
+        patience = new Patience(calls.tuning);
+        turn = new Turn(calls, this);
     }
 
-    void onRunEnded(long nowMicros) {
-        long tookMicros = nowMicros - stageSinceMicros;
-        runMicros = Math.max(runMicros, tookMicros);
-        threadWaitMicros = Math.max(0, tookMicros - (bodyMicros - bodyMicrosBefore));
-        bodyMicrosBefore = bodyMicros;
-        runsBefore = runs;
+    int runs() {
+        return caller.runs();
     }
 
-    /** Returns how long its runs have spent in the body, the present one included. */
-    long bodyMicrosAt(long nowMicros) {
-        boolean isInBody = stage == Stage.RUNNING && runs > runsBefore;
-        return bodyMicrosBefore + (isInBody ? nowMicros - stageSinceMicros : 0);
-    }
-
-    Submission submission() {
-        return Objects.requireNonNull(submission);
+    boolean isDone() {
+        return stage == Stage.DONE;
     }
 
     boolean isInFlight() {
-        return stage == Stage.SENT || stage == Stage.COMMITTED;
+        return stage.isInFlight();
     }
 
-    boolean holdsTurn() {
-        return turn != null && turn.isHeld();
+    /** An attempt commits later than its snapshot, so a snapshot that has reached the token is all that the order takes. */
+    boolean hasReachedToken() {
+        return calls.views.latest().time() >= options.afterTime();
     }
 
-    /** Tells the caller, unless it has been told already. */
-    void report(Ending ending) {
-        if (!reported) {
-            reported = true;
+    /** Takes the end of a run, which spent so long in the body. */
+    void onRun(Run run, long inBodyMicros, long nowMicros) {
+        timing.onRunEnded(runs(), inBodyMicros, nowMicros);
+        if (run instanceof Run.Ready ready) {
+            onReady(ready);
+        } else if (run instanceof Run.Stopped stopped) {
+            onStopped(stopped.draft());
+        } else if (run instanceof Run.Settled settled) {
+            end(settled.ending());
+        } else if (run instanceof Run.Foreign) {
+            enter(Stage.ADOPTING);
+            delivery.adoptId(this::awaitFirstRun, problem -> end(diagnosis.refused(problem)));
+        } else {
+            awaitFirstRun();
+        }
+    }
+
+    private void awaitFirstRun() {
+        enter(hasReachedToken() ? Stage.QUEUED : Stage.AWAITING_TOKEN);
+    }
+
+    private void onReady(Run.Ready ready) {
+        draft = ready.draft();
+        boolean fits = delivery.retain(ready.submission(), ready.value());
+        if (ready.submission().touchesNothing() && !calls.isClosed()) {
+            delivery.onDurable(ready.draft().snapshotTime());
+            end(delivery.committed(Visibility.IN_VIEW));
+        } else if (fits) {
+            dispatch(ready.draft(), false);
+        } else {
+            end(diagnosis.refused(RefusalReason.OVERLOADED, Admission.TOO_MANY_BYTES));
+        }
+    }
+
+    private void onStopped(Draft stopped) {
+        if (calls.isClosed()) {
+            giveUp();
+        } else if (stopped.stop() == Draft.Stop.IN_DOUBT) {
+            standAside(Stage.IN_DOUBT, AbortReason.IN_DOUBT, stopped.doubtful());
+        } else {
+            standAside(Stage.AWAITING_CHANGE, AbortReason.NOTHING_CHANGED, null);
+            turn.dropPlace();
+            draft = stopped;
+            onView(calls.views.latest(), true);
+        }
+    }
+
+    /** Takes the room that has come free for it. */
+    void onLetIn() {
+        if (draft != null) {
+            dispatch(draft, true);
+        } else if (isTooLateToSend()) {
+            giveUp();
+        } else {
+            runAgain();
+        }
+    }
+
+    /** Decides what to do with an attempt that is ready. */
+    private void dispatch(Draft run, boolean hasRoom) {
+        if (endIfUnreachable() || restartIfShareClosed(run)) {
+            return;
+        }
+        if (isTooLateToSend()) {
+            giveUp();
+        } else if (turn.isHeld() && calls.connection.isUp()) {
+            // Under a turn the attempt is always sent, so that no guess made here can starve it.
+            send();
+        } else if (calls.admission.holdsBackForView(load == Load.IN_FLIGHT ? 1 : 0)
+                && options.awaitsView()
+                && submission().readsAndWrites()) {
+            draft = null;
+            lines.leave();
+            enter(Stage.QUEUED);
+        } else if (!loseIfHopeless(run)) {
+            if (hasRoom || (calls.canSend() && calls.admission.hasRoomFor(wasLetIn))) {
+                send();
+            } else {
+                enter(Stage.QUEUED);
+            }
+        }
+    }
+
+    private boolean restartIfShareClosed(Draft run) {
+        ShareHandle closed = run.closedShare();
+        if (closed != null && calls.views.latest().holds(closed.name())) {
+            runAgain();
+        } else if (closed != null) {
+            end(Ending.threw(new ShareNotOpenException(closed.name())));
+        }
+        return closed != null;
+    }
+
+    /** Spares the cluster an attempt that is seen to lose: to a call of this process, to what the view shows, or on a hot key. */
+    private boolean loseIfHopeless(Draft run) {
+        ShareKey busy = lines.obstacleOf(submission());
+        ShareKey overwritten = busy == null ? run.overwrittenIn(calls.views.latest()) : null;
+        if (overwritten != null
+                && calls.count() > 1
+                && patience.allowsRerun(submission(), overwritten, timing.bodyMicros())) {
+            // The rival may be this process's own commit, against which a turn would be wasted.
+            diagnosis.onLoss(overwritten, true);
+            runAgain();
+            return true;
+        }
+        ShareKey lostOn = busy != null ? busy : overwritten;
+        if (lostOn == null && !turn.hasQueued()) {
+            lostOn = calls.hotKeyOf(submission());
+        }
+        if (lostOn != null) {
+            onLoss(lostOn, true);
+        }
+        return lostOn != null;
+    }
+
+    private void send() {
+        enter(Stage.SENT);
+        draft = null;
+        turn.onSubmit();
+        delivery.send();
+        lines.holdWritten(submission());
+    }
+
+    void onCommitted(ToProcess.Committed verdict) {
+        if (!attempts.onCommitted(verdict.attempt())) {
+            return;
+        }
+        enter(Stage.COMMITTED);
+        delivery.onDurable(verdict.time());
+        if (!endIfInView(calls.views.latest())) {
+            // Its lines stay held until the view has the commit, or the next in line would read the old values.
+            calls.awaitCommit(this, verdict.time());
+            if (!options.awaitsView()) {
+                tellCaller(delivery.committed(Visibility.NOT_AWAITED));
+            }
+        }
+    }
+
+    /** Ends a call that has committed if the view holds the commit, and tells whether it is over. */
+    boolean endIfInView(View view) {
+        if (stage == Stage.COMMITTED && delivery.isCommitIn(view)) {
+            Submission attempt = submission();
+            long now = calls.loop.nowMicros();
+            calls.admission.onBack(now - delivery.delayMicros(now) - timing.threadWaitMicros(), now);
+            end(delivery.committed(Visibility.IN_VIEW));
+            lines.onCommitInView(attempt);
+        }
+        return isDone();
+    }
+
+    void onDenied(ToProcess.Denied verdict) {
+        if (!attempts.onDenied(verdict.attempt())) {
+            return;
+        }
+        turn.offerRank(verdict.rank());
+        Denial.Reason reason = verdict.denial().reason();
+        ShareKey target = submission().keyOf(verdict.denial());
+        if (!reason.isWorthRetrying()) {
+            end(diagnosis.denied(reason, submission(), target));
+        } else if (reason == Denial.Reason.IN_DOUBT) {
+            standAside(Stage.IN_DOUBT, AbortReason.IN_DOUBT, target);
+        } else {
+            onLoss(target, reason == Denial.Reason.CONFLICT || reason == Denial.Reason.BLOCKED);
+        }
+    }
+
+    /** A shortcut's reason for a refusal need not hold at the main gateway. */
+    void onRefused(ToProcess.Refused refusal, boolean byShortcut) {
+        if (!attempts.onCopyRefused(refusal.attempt())) {
+            return;
+        }
+        if (byShortcut) {
+            delivery.resend();
+        } else if (attempts.isOutcomeUnknown()) {
+            delivery.resendSoon();
+        } else {
+            end(diagnosis.refused(refusal.problem()));
+        }
+    }
+
+    /** A loser waits among the process's own calls if it has lost to one of them, or else at the leader. */
+    private void onLoss(@Nullable ShareKey target, boolean toRival) {
+        draft = null;
+        diagnosis.onLoss(target, toRival);
+        if (target == null || !lines.isHeldByAnother(target) || !patience.allowsWait(submission(), target)) {
+            enter(Stage.AWAITING_TURN);
+            turn.onLoss(submission(), target);
+            askForTurn(target);
+            lines.holdOnly(target);
+            return;
+        }
+        enter(Stage.IN_LINE);
+        if (patience.takesAnyKey()) {
+            lines.awaitShare(target.share);
+        } else if (patience.keepsItsKeys()) {
+            lines.awaitAllKeys(target, submission());
+        } else {
+            lines.awaitKey(target);
+        }
+    }
+
+    /** A turn cannot be used before the view moves, and would hold others off until then. So the request waits, at its rank. */
+    private void askForTurn(@Nullable ShareKey target) {
+        if (calls.admission.viewStandsStill()) {
+            turn.end();
+            calls.watchView(this);
+        } else {
+            calls.unwatchView(this);
+            turn.ask(submission(), target);
+        }
+    }
+
+    void onTurnGranted(ToProcess.TurnGranted grant) {
+        if (stage != Stage.AWAITING_TURN
+                || !turn.onGranted(grant.request(), grant.rank(), submission(), diagnosis.contested())) {
+            return;
+        }
+        if (calls.views.isHeldBack()) {
+            enter(Stage.HELD_BACK);
+        } else {
+            runAgain();
+        }
+    }
+
+    /** Its old rank would put it ahead of other processes, which have waited at the leader while this one had its turn. */
+    void onAtFrontOfLine() {
+        turn.dropRank();
+        if (!calls.isClosed()) {
+            runAgain();
+        }
+    }
+
+    /** Takes a new view, in which some objects may have changed, while the call watches the view. */
+    void onView(View view, boolean changed) {
+        if (stage == Stage.AWAITING_TOKEN && hasReachedToken()) {
+            enter(Stage.QUEUED);
+        } else if (stage == Stage.AWAITING_TURN && !turn.isAsked()) {
+            askForTurn(null);
+        } else if (stage == Stage.HELD_BACK && !calls.views.isHeldBack()) {
+            runAgain();
+        } else if (stage == Stage.AWAITING_CHANGE && changed && draft != null && draft.isOutdatedIn(view)) {
+            runAgain();
+        }
+    }
+
+    /** Repeats in the main session what it had under way in one that has ended. */
+    void resume() {
+        if (stage == Stage.SENT) {
+            delivery.resend();
+            return;
+        }
+        turn.onSessionEnded();
+        if (stage == Stage.AWAITING_TURN) {
+            askForTurn(null);
+        }
+    }
+
+    /** Does what is due by now, which stands in for timers of its own. */
+    void onSweep(long nowMicros) {
+        if (nowMicros >= timing.deadlineMicros) {
+            giveUp();
+            return;
+        }
+        long inStageMicros = timing.inStageMicros(nowMicros);
+        if (isInFlight() && inStageMicros < calls.tuning.sweepMicros() / 2) {
+            // That is nearly every call of a busy process, and nothing can be due for it yet.
+            return;
+        }
+        switch (stage) {
+            case RUNNING -> {
+                if (inStageMicros > calls.tuning.slowRunMicros()) {
+                    lines.leave();
+                    // A slow body is its own affair, but one that has yet to get a thread shows that the process is
+                    // overloaded.
+                    setLoad(timing.isInBody(runs()) ? Load.NONE : Load.IN_FLIGHT);
+                }
+            }
+            case SENT -> {
+                if (attempts.isOutcomeUnknown() || !endIfUnreachable()) {
+                    delivery.resendIfDue(nowMicros);
+                }
+            }
+            case ADOPTING, AWAITING_TOKEN, QUEUED, HELD_BACK -> endIfUnreachable();
+            case IN_LINE, AWAITING_TURN -> {
+                if (!endIfUnreachable() && isTooLateToWait(nowMicros)) {
+                    giveUp();
+                }
+            }
+            case IN_DOUBT -> reviewDoubt();
+            case COMMITTED -> {
+                if (submission().shares.stream().allMatch(ShareHandle::isClosed)) {
+                    giveUp();
+                }
+            }
+            case AWAITING_CHANGE, DONE -> {}
+        }
+    }
+
+    /** Ends the call if the queue in which it waits is predicted to outlast its deadline. */
+    void refuseIfHopeless(long nowMicros) {
+        if (stage == Stage.QUEUED && calls.admission.refuses(timing.allowedMicros)) {
+            end(diagnosis.refusedByAdmission());
+        } else if (stage == Stage.IN_LINE) {
+            long retryAfterMicros = lines.retryAfterMicrosIfRefused(nowMicros, timing.allowedMicros);
+            if (retryAfterMicros > 0) {
+                end(diagnosis.refusedByLine(retryAfterMicros));
+            }
+        }
+    }
+
+    /**
+     * Goes on if the doubt has ended. A call that has lost a turn to it first asks a few times for another, in its old place. Its
+     * view would else learn of the end only with a beat, while the rest of its queue passed it.
+     */
+    private void reviewDoubt() {
+        if (!diagnosis.isContestedInDoubt()) {
+            runAgain();
+        } else if (calls.connection.isUp() && turn.mayAskDespiteDoubt()) {
+            enter(Stage.AWAITING_TURN);
+            askForTurn(null);
+        }
+    }
+
+    /** Lets go of all that others could be waiting for, and begins a wait that may be long. */
+    private void standAside(Stage wait, AbortReason reason, @Nullable ShareKey target) {
+        enter(wait);
+        diagnosis.onLongWait(reason, target);
+        patience.restore();
+        lines.leave();
+        turn.end();
+    }
+
+    private void runAgain() {
+        enter(Stage.RUNNING);
+        draft = null;
+        caller.runAgain(
+                attempts.nextNumber(), turn.rank(), calls.count() >= calls.tuning.busyCalls() && !turn.isHeld());
+    }
+
+    /** An attempt that was sent at the last moment would turn a plain no into an unknown. */
+    private boolean isTooLateToSend() {
+        return timing.hasAtMostMargins(stage == Stage.RUNNING && !wasLetIn ? 0 : 1);
+    }
+
+    /** A queue whose calls waited to the last moment would serve only those who are too late. */
+    private boolean isTooLateToWait(long nowMicros) {
+        return stage == Stage.AWAITING_TURN && turn.isAsked() ? turn.isGivenUp(nowMicros) : timing.hasAtMostMargins(2);
+    }
+
+    private boolean endIfUnreachable() {
+        Ending refusal = diagnosis.refusalIfUnreachable(delivery.submission());
+        if (refusal != null) {
+            end(refusal);
+        }
+        return refusal != null;
+    }
+
+    /** Ends the call now, with all that is known of it. */
+    void giveUp() {
+        if (stage == Stage.COMMITTED) {
+            calls.onOverdueCommit(delivery.commitTime());
+            end(delivery.committed(Visibility.OVERDUE));
+        } else if (attempts.isOutcomeUnknown()) {
+            calls.ids.onUnknown(id, calls.loop.random());
+            end(Ending.of(new Outcome.Unknown<>(publicId)));
+        } else if (calls.isClosed() && !isDone()) {
+            end(diagnosis.unreachable());
+        } else if (stage == Stage.ADOPTING) {
+            end(diagnosis.refused(RefusalReason.UNAVAILABLE, delivery.whyNotAdopted()));
+        } else if (!isDone()) {
+            end(diagnosis.outOfTime(stage));
+        }
+    }
+
+    private void end(Ending ending) {
+        enter(Stage.DONE);
+        calls.remove(this);
+        turn.onCallEnded(ending.outcome());
+        lines.leave();
+        turn.end();
+        delivery.release();
+        tellCaller(ending);
+    }
+
+    private void tellCaller(Ending ending) {
+        if (!callerIsTold) {
+            attempts.onReported(ending.outcome());
+            callerIsTold = true;
             caller.end(ending);
         }
     }
 
-    void tellDurable() {
-        LongConsumer listener = options.durableListener();
-        try {
-            if (listener != null) {
-                listener.accept(commitTime);
-            }
-        } catch (RuntimeException failure) {
-            LOG.error("The listener for the durability of transaction {} failed", publicId, failure);
+    /** Makes every change of stage, so that whoever counts or queues the call hears of it. */
+    private void enter(Stage next) {
+        if (stage == Stage.QUEUED) {
+            calls.admission.dequeue(this);
+        } else if (stage == Stage.SENT) {
+            calls.shortcuts.endErrand(id);
+        } else if (stage.watchesView() || stage == Stage.AWAITING_TURN) {
+            calls.unwatchView(this);
+        }
+        stage = next;
+        timing.onNewStage();
+        wasLetIn |= next.isLetIn();
+        setLoad(next.load());
+        if (next == Stage.QUEUED) {
+            diagnosis.onQueued();
+            calls.admission.enqueue(this);
+        } else if (next.watchesView()) {
+            calls.watchView(this);
         }
     }
 
-    @SuppressWarnings("NullAway") // The value is of the body's type, which may include null.
-    Ending committed(Outcome.Visibility visibility) {
-        return Ending.of(new Outcome.Committed<@Nullable Object>(publicId, commitTime, runs, visibility, value));
+    private void setLoad(Load next) {
+        calls.admission.onLoadChanged(load, next);
+        load = next;
     }
 
-    Ending aborted(AbortReason reason) {
-        Conflict conflict = contested == null
-                ? null
-                : new Conflict(contested.share.name(), CollectionKey.describe(contested.key), options.label());
-        return Ending.of(new Outcome.Aborted<>(publicId, reason, runs, conflict));
-    }
-
-    Ending refused(RefusalReason reason, String advice) {
-        return Ending.of(new Outcome.Refused<>(publicId, reason, advice));
-    }
-
-    Ending refused(Problem problem) {
-        return refused(Problems.toRefusal(problem), problem.text());
-    }
-
-    /** Ends the call for a denial that no rerun would cure. */
-    Ending denied(Denial.Reason reason) {
-        return switch (reason) {
-            case GUARD_FAILED ->
-                aborted(
-                        contested != null && submission().bounds(contested)
-                                ? AbortReason.OUT_OF_BOUNDS
-                                : AbortReason.GUARD_FAILED);
-            case FENCED -> aborted(AbortReason.FENCED);
-            case OBJECT_TOO_LARGE ->
-                refused(
-                        RefusalReason.TOO_LARGE,
-                        "An update would take %s past the limit of %,d bytes. Split it into several objects."
-                                .formatted(
-                                        contested == null ? "an object" : CollectionKey.describe(contested.key),
-                                        Fields.MAX_OBJECT_BYTES));
-            case TOO_MUCH_WORK ->
-                refused(
-                        RefusalReason.TOO_LARGE,
-                        "Its moves in lists, its updates or its guards go through too much data at once. Split it into several transactions.");
-            case CLUSTER_FULL ->
-                refused(
-                        RefusalReason.CLUSTER_FULL,
-                        "It would grow the data, and a server's memory is full. Delete some data, or ask the operator for more room.");
-            case ID_UNUSABLE ->
-                refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
-            default ->
-                refused(
-                        RefusalReason.INVALID,
-                        "Its id or snapshot is from a time that this cluster has not reached. Run it with a new id.");
-        };
+    private Submission submission() {
+        return Objects.requireNonNull(delivery.submission());
     }
 }

@@ -1,217 +1,271 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.Outcome;
+import dev.hawser.ConnectionState;
+import dev.hawser.client.ClientTuning;
+import dev.hawser.client.connection.Alarm;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.shortcut.Shortcuts;
-import dev.hawser.client.transaction.Call.Stage;
 import dev.hawser.client.view.View;
 import dev.hawser.client.view.Views;
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The side of transactions that is on the loop. It takes what bodies, gateways and views have to say, and moves the calls
- * on. {@link Call.Stage} lists what each can be waiting for.
- *
- * <p>Only a new session and the {@link Sweeper} look at every call in progress.
+ * The calls in progress, and what they share. It passes on to each {@link Call} what bodies, gateways and views have to say to it.
+ * Only a new session and the periodic <i>sweep</i> look at every call. It belongs to the loop.
  */
 public final class Calls {
+    /** In an overload some deadline is always near. With this gap for each call, sweeps take a hundredth of the loop. */
+    private static final long SWEEP_GAP_MICROS_PER_CALL = 4;
 
-    final Door door = new Door();
+    /** A call, and the view's time when the loop first saw it. It can only commit later than that. */
+    private record Begun(Call call, long earliestTime) {}
 
-    private final Loop loop;
+    private record Committed(Call call, long time) {}
 
-    private final Connection connection;
-    private final Shortcuts shortcuts;
-    private final Views views;
-    private final TransactionIds ids;
-    private final Doom doom = new Doom();
-    private final Stages stages;
-    private final Dispatcher dispatcher;
-    private final Adoptions adoptions;
-    private final Sweeper sweeper;
+    final ClientTuning tuning;
+    final Loop loop;
+    final Connection connection;
+    final Shortcuts shortcuts;
+    final Views views;
+    final TransactionIds ids;
+    final Requests requests;
+    final Admission admission;
+    final Lines lines;
+    final KeptPlaces places = new KeptPlaces();
+
+    /** In order of arrival, and so of earliest time. */
+    private final Map<TxId, Begun> byId = new LinkedHashMap<>();
+
+    private final PriorityQueue<Committed> awaitingView =
+            new PriorityQueue<>(Comparator.comparingLong(Committed::time));
+    private final Set<Call> watchingView = new LinkedHashSet<>();
+    private final Alarm sweeper;
+    private long viewTime;
+    private long viewMovedAtMicros;
+
+    /** The latest commit for which a call has waited in vain to see it in the view. */
+    private long overdueCommitTime;
 
     public Calls(
-            Loop loop, Connection connection, Shortcuts shortcuts, Views views, TransactionIds ids, Requests requests) {
+            ClientTuning tuning,
+            Loop loop,
+            Connection connection,
+            Shortcuts shortcuts,
+            Views views,
+            TransactionIds ids,
+            Requests requests) {
+        this.tuning = tuning;
         this.loop = loop;
         this.connection = connection;
         this.shortcuts = shortcuts;
         this.views = views;
         this.ids = ids;
-        stages = new Stages(loop, connection, shortcuts, views, ids, door);
-        dispatcher = new Dispatcher(loop, connection, views, stages, doom);
-        adoptions = new Adoptions(loop, requests, stages, dispatcher);
-        sweeper = new Sweeper(loop, stages, dispatcher);
+        this.requests = requests;
+        viewMovedAtMicros = loop.nowMicros();
+        admission = new Admission(tuning, viewMovedAtMicros);
+        lines = new Lines(tuning, admission);
+        sweeper = new Alarm(loop, this::sweep);
     }
 
-    void onRun(Call call, Run run) {
-        if (call.stage == Stage.DONE) {
+    void onRun(Call call, Run run, long inBodyMicros) {
+        if (call.isDone()) {
             return;
         }
         long now = loop.nowMicros();
-        call.onRunEnded(now);
-        if (stages.add(call)) {
-            call.earliestTime = views.latest().time();
-            sweeper.onNewCall(call, now);
+        review(now);
+        if (byId.putIfAbsent(call.id, new Begun(call, views.latest().time())) == null) {
+            sweeper.ringBy(Math.min(call.timing.deadlineMicros, now + tuning.sweepMicros()));
         }
-        if (run instanceof Run.Ready ready) {
-            dispatcher.onReady(call, ready);
-        } else if (run instanceof Run.Stopped stopped) {
-            dispatcher.onStopped(call, stopped.draft());
-        } else if (run instanceof Run.Settled settled) {
-            stages.end(call, settled.ending());
-        } else if (run instanceof Run.Foreign) {
-            adoptions.begin(call);
-        } else {
-            stages.awaitFirstRun(call);
-        }
-        dispatcher.sendUnsent();
+        call.onRun(run, inBodyMicros, now);
+        letQueuedCallsIn();
     }
 
     public void onCommitted(ToProcess.Committed committed) {
         ids.onLoggedTime(committed.time());
-        Call call = stages.answered(committed.id(), committed.attempt());
-        if (call == null) {
-            return;
-        }
-        stages.enter(call, Stage.COMMITTED);
-        call.commitTime = committed.time();
-        call.tellDurable();
-        if (ViewWaits.holds(views.latest(), call)) {
-            endInView(List.of(call));
-        } else {
-            // Its lines stay held until the view has the commit, or the next in line would read the old values.
-            stages.viewWaits.awaitCommit(call);
-            if (!call.options.awaitsView()) {
-                call.report(call.committed(Outcome.Visibility.NOT_AWAITED));
-            }
-        }
-        dispatcher.sendUnsent();
-    }
-
-    private void endInView(List<Call> committed) {
-        for (Call call : committed) {
-            doom.onInView(call);
-        }
-        for (Call call : committed) {
-            stages.end(call, call.committed(Outcome.Visibility.IN_VIEW));
-        }
+        tell(committed.id(), call -> call.onCommitted(committed));
     }
 
     public void onDenied(ToProcess.Denied denied) {
-        Call call = stages.answered(denied.id(), denied.attempt());
-        if (call == null) {
-            return;
-        }
-        stages.enter(call, Stage.RUNNING);
-        call.rank = call.rank == 0 ? denied.rank() : call.rank;
-        Denial.Reason reason = denied.denial().reason();
-        Spot spot = call.submission().spotOf(denied.denial());
-        if (!reason.isWorthRetrying()) {
-            call.contested = spot;
-            stages.end(call, call.denied(reason));
-        } else if (reason == Denial.Reason.IN_DOUBT) {
-            dispatcher.awaitSettling(call, spot);
-        } else {
-            dispatcher.onLoss(call, spot, reason == Denial.Reason.CONFLICT || reason == Denial.Reason.BLOCKED);
-        }
-        dispatcher.sendUnsent();
+        tell(denied.id(), call -> call.onDenied(denied));
     }
 
     public void onRefused(ToProcess.Refused refused) {
-        Call call = stages.answered(refused.id(), refused.attempt());
-        if (call == null) {
-            return;
-        }
-        if (call.copiesSent == 1 || call.submission().attempt.writesNothing()) {
-            stages.end(call, call.refused(refused.problem()));
-            dispatcher.sendUnsent();
-        } else {
-            // An earlier copy may have got through.
-            stages.sender.resendSoon(call, loop.nowMicros());
-        }
+        tell(refused.id(), call -> call.onRefused(refused, false));
     }
 
     public void onRefusedByShortcut(ToProcess.Refused refused) {
-        Call call = stages.answered(refused.id(), refused.attempt());
-        if (call != null) {
-            call.copiesSent--;
-            shortcuts.endErrand(call.id);
-            stages.sender.transmit(call, loop.nowMicros());
-        }
+        tell(refused.id(), call -> call.onRefused(refused, true));
     }
 
     public void onErrandLost(TxId id) {
-        Call call = stages.find(id);
-        if (call != null) {
-            resume(call);
-        }
+        tell(id, Call::resume);
     }
 
     public void onTurnGranted(ToProcess.TurnGranted granted) {
-        Call call = stages.find(granted.id());
-        if (call == null || call.stage != Stage.AWAITING_TURN || call.turn == null) {
-            return;
-        }
-        if (call.turn.onGranted(granted.request())) {
-            call.rank = granted.rank();
-            stages.turnRequests.onGranted(call);
-            if (views.isHeldBack()) {
-                stages.enter(call, Stage.HELD_BACK);
-            } else {
-                stages.runAgain(call);
-            }
-        }
+        tell(granted.id(), call -> call.onTurnGranted(granted));
     }
 
     public void onView(View view, boolean changed) {
-        endInView(stages.viewWaits.takeCommitsIn(view));
-        if (!views.isHeldBack()) {
-            stages.viewWaits.heldBack().forEach(stages::runAgain);
+        long now = loop.nowMicros();
+        viewMovedAtMicros = view.time() > viewTime ? now : Math.max(viewMovedAtMicros, now - Micros.of(view.age()));
+        viewTime = view.time();
+        review(now);
+        List<Committed> stillInDoubt = new ArrayList<>(0);
+        while (!awaitingView.isEmpty() && awaitingView.element().time <= view.time()) {
+            Committed committed = awaitingView.remove();
+            if (!committed.call.endIfInView(view)) {
+                stillInDoubt.add(committed);
+            }
         }
-        stages.viewWaits.tokensReachedIn(view).forEach(stages::awaitFirstRun);
-        if (changed) {
-            stages.viewWaits.changedIn(view).forEach(stages::runAgain);
+        awaitingView.addAll(stillInDoubt);
+        if (!watchingView.isEmpty()) {
+            List.copyOf(watchingView).forEach(call -> call.onView(view, changed));
         }
-        dispatcher.sendUnsent();
-        Call oldest = stages.oldest();
-        ids.onHeardThrough(oldest == null ? view.time() : oldest.earliestTime);
+        letQueuedCallsIn();
+        ids.onHeardThrough(
+                byId.isEmpty() ? view.time() : byId.values().iterator().next().earliestTime);
     }
 
     public void onWelcome() {
-        stages.all().forEach(this::resume);
-        dispatcher.sendUnsent();
-    }
-
-    /** Repeats in the main session what the call had under way in one that has ended. */
-    private void resume(Call call) {
-        if (call.stage == Stage.SENT) {
-            stages.sender.transmit(call, loop.nowMicros());
-        } else if (call.turn != null && call.turn.end() && call.stage == Stage.AWAITING_TURN) {
-            call.rank = call.rank == 0 ? call.turn.standInRank() : call.rank;
-            stages.turnRequests.ask(call, call.turn, null);
-        }
+        all().forEach(Call::resume);
+        letQueuedCallsIn();
     }
 
     public void onDrained() {
-        dispatcher.sendUnsent();
+        letQueuedCallsIn();
     }
 
     public void close() {
-        sweeper.stop();
-        stages.all().forEach(stages::giveUp);
+        sweeper.cancel();
+        all().forEach(Call::giveUp);
     }
 
-    void giveUp(Call call) {
-        stages.giveUp(call);
+    int count() {
+        return byId.size();
     }
 
-    /** Refuses a call that came too late for the loop. Any thread may call it. */
-    Ending refusalAfterClose(Call call) {
-        return Setbacks.unreachable(call, connection);
+    void remove(Call call) {
+        byId.remove(call.id);
+    }
+
+    void awaitCommit(Call call, long time) {
+        awaitingView.add(new Committed(call, time));
+    }
+
+    /** Has the call told of each new view. */
+    void watchView(Call call) {
+        watchingView.add(call);
+    }
+
+    void unwatchView(Call call) {
+        if (!watchingView.isEmpty()) {
+            watchingView.remove(call);
+        }
+    }
+
+    void onOverdueCommit(long time) {
+        overdueCommitTime = Math.max(overdueCommitTime, time);
+    }
+
+    boolean viewLacksAnOverdueCommit() {
+        return views.latest().time() < overdueCommitTime;
+    }
+
+    /** Tells whether a healthy view would have had news in so long, on this process's link. */
+    boolean isLongWithoutNews(long micros) {
+        long beyondMicros = micros - tuning.staleViewMicros();
+        return beyondMicros > 0 && beyondMicros > 2 * connection.probes().roundTripMicros();
+    }
+
+    /** Returns how long the answer to an attempt may take, as things are. */
+    long answerMicros() {
+        return Math.max(
+                tuning.leastAnswerMicros(),
+                3 * Math.max(admission.recentMicros(), connection.probes().roundTripMicros()));
+    }
+
+    boolean isClosed() {
+        return connection.state() == ConnectionState.CLOSED;
+    }
+
+    boolean canResend() {
+        return connection.isUp() && !connection.isCongested();
+    }
+
+    boolean canSend() {
+        return views.areAllInSession() && canResend();
+    }
+
+    /** Returns a hot key that the attempt reads and writes, or null. Without a turn it would almost surely lose there. */
+    @Nullable
+    ShareKey hotKeyOf(Submission attempt) {
+        if (shortcuts.knowsHotKeys() && connection.isUp()) {
+            for (ShareKey target : attempt.readAndWritten) {
+                if (shortcuts.isHot(target.share.id(), target.key)) {
+                    return target;
+                }
+            }
+        }
+        return null;
+    }
+
+    void letQueuedCallsIn() {
+        for (Call call = admission.nextIfRoom(); call != null && canSend(); call = admission.nextIfRoom()) {
+            call.onLetIn();
+        }
+    }
+
+    private void tell(TxId id, Consumer<Call> news) {
+        Begun begun = byId.get(id);
+        if (begun != null) {
+            news.accept(begun.call);
+            letQueuedCallsIn();
+        }
+    }
+
+    /** Returns the calls, oldest first, in a list that their ending leaves alone. */
+    private List<Call> all() {
+        return byId.values().stream().map(Begun::call).toList();
+    }
+
+    private void review(long nowMicros) {
+        admission.review(nowMicros, isLongWithoutNews(nowMicros - viewMovedAtMicros));
+    }
+
+    private void sweep() {
+        long now = loop.nowMicros();
+        long next = now + tuning.sweepMicros();
+        review(now);
+        List<Call> all = all();
+        // The youngest are refused first, as if they had been when they came.
+        for (int i = all.size() - 1; i >= 0; i--) {
+            all.get(i).refuseIfHopeless(now);
+        }
+        for (Call call : all) {
+            call.onSweep(now);
+            next = call.isDone() ? next : Math.min(next, call.timing.deadlineMicros);
+        }
+        lines.onSweep();
+        // A stuck view would else keep them for ever.
+        awaitingView.removeIf(committed -> committed.call.isDone());
+        letQueuedCallsIn();
+        if (!byId.isEmpty()) {
+            long leastGapMicros = Math.max(tuning.sweepMicros() / 10, byId.size() * SWEEP_GAP_MICROS_PER_CALL);
+            sweeper.ringBy(Math.max(next, now + Math.min(tuning.sweepMicros(), leastGapMicros)));
+        }
     }
 }

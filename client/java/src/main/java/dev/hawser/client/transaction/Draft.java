@@ -32,13 +32,11 @@ final class Draft implements RawTransaction {
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
     private final Thread owner = Thread.currentThread();
     private volatile boolean over;
-    private boolean knownOverwritten;
-    private long unchangedThrough;
 
     /** Recorded as well as thrown, so that a body which swallows the signal still cannot commit. */
     private @Nullable Stop stop;
 
-    private @Nullable Spot doubtful;
+    private @Nullable ShareKey doubtful;
 
     /** Likewise recorded: the other thread's write is missing, so the rest must not commit. */
     private volatile @Nullable IllegalStateException useByAnotherThread;
@@ -99,7 +97,7 @@ final class Draft implements RawTransaction {
     }
 
     /** Returns the key in doubt that stopped the run. */
-    Spot doubtful() {
+    ShareKey doubtful() {
         return Objects.requireNonNull(doubtful);
     }
 
@@ -123,30 +121,22 @@ final class Draft implements RawTransaction {
 
     /** Returns a key that the run read and that has another value in the view, or null. */
     @Nullable
-    Spot overwrittenIn(View view) {
+    ShareKey overwrittenIn(View view) {
         for (Touch touch : touches.values()) {
             ShareCopy copy = view.find(touch.share.name());
             if (copy != null && !copy.equals(touch.unchangedIn)) {
                 Key key = touch.writer.firstChangedRead(copy);
                 if (key != null) {
-                    knownOverwritten = true;
-                    return new Spot(touch.share, key);
+                    return new ShareKey(touch.share, key);
                 }
                 touch.unchangedIn = copy;
             }
         }
-        unchangedThrough = view.time();
         return null;
     }
 
-    /** Tells whether {@link #overwrittenIn} has ever found a key. */
-    boolean isKnownOverwritten() {
-        return knownOverwritten;
-    }
-
-    /** Returns the time of the last view in which {@link #overwrittenIn} found no key. */
-    long unchangedThrough() {
-        return unchangedThrough;
+    boolean isOutdatedIn(View view) {
+        return closedShare() != null || overwrittenIn(view) != null;
     }
 
     private Touch touch(String share) {
@@ -159,7 +149,7 @@ final class Draft implements RawTransaction {
         }
         ShareHandle handle = snapshot.handle(share);
         return new Touch(handle, new ShareWriter(copy, key -> {
-            doubtful = new Spot(handle, key);
+            doubtful = new ShareKey(handle, key);
             throw stop(Stop.IN_DOUBT);
         }));
     }

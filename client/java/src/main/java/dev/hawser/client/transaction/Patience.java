@@ -1,6 +1,6 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.client.ClientTuning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,29 +10,30 @@ import org.jspecify.annotations.Nullable;
  * own rival, turns are the last resort. They remain the cure for keys that a call only reads, which no line protects.
  */
 final class Patience {
-    private static final int TRIES_FOR_WRITTEN_KEYS = 64;
-    private static final int TRIES_FOR_READ_KEYS = 4;
+    /** Once may be chance. */
     private static final int STEADY_WAITS = 2;
 
-    /** A slow body is too likely to lose again, and too dear to run on the chance. */
-    private static final long CHEAP_BODY_MICROS = Micros.ofMillis(20);
-
+    private final ClientTuning tuning;
     private int triesForWrittenKeys;
     private int triesForReadKeys;
-    private @Nullable Spot lastWaitedFor;
+    private @Nullable ShareKey lastWaitedFor;
     private int steadyWaits;
-    private boolean seeking;
+    private boolean takesAnyKey;
 
-    boolean allowsWait(Submission run, Spot obstacle) {
+    Patience(ClientTuning tuning) {
+        this.tuning = tuning;
+    }
+
+    boolean allowsWait(Submission run, ShareKey obstacle) {
         boolean steady = lastWaitedFor != null && run.readAndWritten.contains(lastWaitedFor);
-        seeking = lastWaitedFor != null && !steady && !run.onlyRead.contains(lastWaitedFor);
+        takesAnyKey = lastWaitedFor != null && !steady && !run.onlyRead.contains(lastWaitedFor);
         steadyWaits = steady ? steadyWaits + 1 : 0;
         lastWaitedFor = obstacle;
         return allowsTry(run, obstacle);
     }
 
-    boolean allowsRerun(Submission run, Spot overwritten, long bodyMicros) {
-        return bodyMicros < CHEAP_BODY_MICROS && allowsTry(run, overwritten);
+    boolean allowsRerun(Submission run, ShareKey overwritten, long bodyMicros) {
+        return bodyMicros < tuning.cheapBodyMicros() && allowsTry(run, overwritten);
     }
 
     /**
@@ -43,9 +44,9 @@ final class Patience {
         return steadyWaits >= STEADY_WAITS;
     }
 
-    /** Tells whether the last run had no use for the key that the call had waited for. */
-    boolean isSeeking() {
-        return seeking;
+    /** Tells whether the last run had no use for the key that the call had waited for, as when it picks any free slot. */
+    boolean takesAnyKey() {
+        return takesAnyKey;
     }
 
     void restore() {
@@ -53,9 +54,9 @@ final class Patience {
         triesForReadKeys = 0;
     }
 
-    private boolean allowsTry(Submission run, Spot spot) {
-        return run.readAndWritten.contains(spot)
-                ? triesForWrittenKeys++ < TRIES_FOR_WRITTEN_KEYS
-                : triesForReadKeys++ < TRIES_FOR_READ_KEYS;
+    private boolean allowsTry(Submission run, ShareKey target) {
+        return run.readAndWritten.contains(target)
+                ? triesForWrittenKeys++ < tuning.triesInProcess()
+                : triesForReadKeys++ < tuning.fewTries();
     }
 }

@@ -30,12 +30,10 @@ final class Submission {
     final List<ShareHandle> shares = new ArrayList<>(2);
 
     /** The single keys that it uses, by how. */
-    final List<Spot> readAndWritten = new ArrayList<>(4);
+    final List<ShareKey> readAndWritten = new ArrayList<>(4);
 
-    final List<Spot> onlyRead = new ArrayList<>(0);
-    final List<Spot> onlyWritten = new ArrayList<>(0);
-
-    boolean readsRanges;
+    final List<ShareKey> onlyRead = new ArrayList<>(0);
+    final List<ShareKey> onlyWritten = new ArrayList<>(0);
 
     /** Seals a draft, or throws {@link Unsendable}. */
     Submission(Draft draft, TxId id, int number, long rank, long heardThrough) {
@@ -48,7 +46,7 @@ final class Submission {
                 check(touch.share, part);
                 parts.add(part);
                 shares.add(touch.share);
-                noteSpots(touch, part);
+                noteKeys(touch, part);
             }
         }
         attempt = new Attempt(id, number, rank, draft.snapshotTime(), heardThrough, parts);
@@ -73,35 +71,45 @@ final class Submission {
         return shares.isEmpty();
     }
 
+    /** Tells whether it writes on the strength of what it read, and so is likely to lose if its snapshot is stale. */
+    boolean readsAndWrites() {
+        return !attempt.writesNothing()
+                && attempt.parts().stream().anyMatch(part -> !part.reads().isEmpty());
+    }
+
+    /** Returns the time that its size may add to its way, at ten bytes a microsecond. A large attempt is slow without any queue. */
+    long transferMicros() {
+        return message.length / 10;
+    }
+
     /** Returns where the attempt was denied, or null if no key is to blame. */
     @Nullable
-    Spot spotOf(Denial denial) {
+    ShareKey keyOf(Denial denial) {
         for (ShareHandle share : shares) {
             if (share.id() == denial.share()) {
-                return new Spot(share, denial.key());
+                return new ShareKey(share, denial.key());
             }
         }
         return null;
     }
 
-    boolean bounds(Spot spot) {
+    boolean bounds(ShareKey target) {
         return attempt.parts().stream()
-                .filter(part -> part.share() == spot.share.id())
+                .filter(part -> part.share() == target.share.id())
                 .flatMap(part -> part.guards().stream())
-                .anyMatch(guard -> guard instanceof Guard.Between && guard.key().equals(spot.key));
+                .anyMatch(guard -> guard instanceof Guard.Between && guard.key().equals(target.key));
     }
 
-    private void noteSpots(Draft.Touch touch, Part part) {
+    private void noteKeys(Draft.Touch touch, Part part) {
         for (Write write : part.writes()) {
             if (write instanceof Change || write instanceof Write.PatchIfPresent) {
                 (touch.writer.hasRead(write.key()) ? readAndWritten : onlyWritten)
-                        .add(new Spot(touch.share, write.key()));
+                        .add(new ShareKey(touch.share, write.key()));
             }
         }
         for (Span read : part.reads()) {
-            readsRanges |= !(read instanceof Key);
             if (read instanceof Key key && touch.writer.writesTo(key).isEmpty()) {
-                onlyRead.add(new Spot(touch.share, key));
+                onlyRead.add(new ShareKey(touch.share, key));
             }
         }
     }

@@ -1,11 +1,14 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.AbortReason;
+import dev.hawser.Outcome;
+import dev.hawser.client.transaction.KeptPlaces.Place;
+import dev.hawser.client.transaction.KeptPlaces.QueueName;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,103 +19,137 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a call that has lost asks the leaders for: which keys, and for how long. */
+/** What a call that has lost asks the leaders for: which keys, at which rank, and for how long. It asks by a shortcut where there is one. */
 final class Turn {
-    private static final long LONGEST_LEASE_MICROS = Micros.ofSeconds(30);
-    private static final int MAX_DOUBLINGS = 9;
-    private static final int MAX_LOSSES = 64;
-    private static final int MAX_CLAIMS = 512;
-    private static final int MAX_REQUESTS_IN_DOUBT = 4;
+    /** A shortcut takes a short silence for a failure, so it is no way for a long upload. */
+    private static final int MAX_SHORTCUT_BYTES = 64 << 10;
 
     /** What a call is mainly after on a key: to change it rather than read it, and it alone rather than a range. */
     private static final Comparator<Claim> BY_WEIGHT =
             Comparator.comparing(Claim::mode).thenComparing(claim -> claim.span() instanceof Key);
 
+    private final Calls calls;
+    private final Call call;
+
     /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
     private final Map<Claim, ShareHandle> lostOn = new LinkedHashMap<>();
 
-    /** Stands in for the rank if the session or the call ends before a gateway has told it, so that the place is kept. */
-    private long askedInView;
-
-    private long givesUpAtMicros;
-
     private List<Claim> claims = List.of();
+
+    /** Its place in every leader's queue. It is 0 until a gateway has given one. */
+    private long rank;
+
+    /** Stands in for the rank if the session or the call ends before a gateway has told it, so that the place is kept. */
+    private long lostInView;
+
+    private @Nullable Place place;
     private int request;
+    private long askedAtMicros;
+    private long givesUpAtMicros;
     private int turnsLost;
     private int requestsInDoubt;
-    private int attemptBytes;
     private boolean asked;
     private boolean held;
     private boolean usedByLastAttempt;
     private boolean everGranted;
-    private KeptPlaces.@Nullable Wish wish;
 
-    /**
-     * Works out the claims for the next request. They hold others off for as long as it waits. So where waits are long, the first
-     * request leaves out the shares in which it has not lost, or the queue for one hot key would jam them all. If it then loses
-     * there, it asks for everything, at the same rank.
-     */
-    void onLoss(Submission lost, @Nullable Spot spot, long viewTime, boolean waitsAreLong) {
-        askedInView = viewTime;
+    Turn(Calls calls, Call call) {
+        this.calls = calls;
+        this.call = call;
+    }
+
+    long rank() {
+        return rank;
+    }
+
+    /** Takes the rank that came with a denial, unless it has one. */
+    void offerRank(long given) {
+        rank = rank == 0 ? given : rank;
+    }
+
+    void dropRank() {
+        rank = 0;
+    }
+
+    /** Gives up its place for good, as the call waits for something other than a turn. */
+    void dropPlace() {
+        rank = 0;
+        place = null;
+    }
+
+    /** Tells whether the call has ever queued at a leader. */
+    boolean hasQueued() {
+        return !claims.isEmpty();
+    }
+
+    /** Works out the claims for the next request, and takes over a place that was kept for them. */
+    void onLoss(Submission lost, @Nullable ShareKey target) {
+        lostInView = calls.views.latest().time();
         turnsLost += usedByLastAttempt ? 1 : 0;
         usedByLastAttempt = false;
-        attemptBytes = lost.message.length;
         Set<Claim> all = new LinkedHashSet<>(Claim.of(lost.attempt));
-        if (spot != null && lostOn.size() < MAX_LOSSES) {
-            List<Claim> onSpot = all.stream()
-                    .filter(claim ->
-                            claim.share() == spot.share.id() && claim.span().contains(spot.key))
+        if (target != null) {
+            int share = target.share.id();
+            List<Claim> onKey = all.stream()
+                    .filter(claim -> claim.share() == share && claim.span().contains(target.key))
                     .toList();
-            onSpot.forEach(claim -> lostOn.put(claim, spot.share));
-            Claim main = onSpot.stream().max(BY_WEIGHT).orElse(new Claim(spot.share.id(), spot.key, Claim.Mode.READ));
-            wish = new KeptPlaces.Wish(main.share(), endOf(main.span()), main.mode());
-            if (onSpot.stream().noneMatch(claim -> claim.mode() == Claim.Mode.WRITE)) {
-                // Adds share a mark with an add, and could keep the key marked for ever. A read holds them off.
-                lostOn.put(new Claim(spot.share.id(), spot.key, Claim.Mode.READ), spot.share);
+            var read = new Claim(share, target.key, Claim.Mode.READ);
+            if (lostOn.size() < calls.tuning.mostClaims()) {
+                onKey.forEach(claim -> lostOn.put(claim, target.share));
+                if (onKey.stream().noneMatch(claim -> claim.mode() == Claim.Mode.WRITE)) {
+                    // Adds share a mark with an add, and could keep the key marked for ever. A read holds them off.
+                    lostOn.put(read, target.share);
+                }
             }
-        }
-        if (spot != null && request == 0 && waitsAreLong) {
-            all.removeIf(claim -> claim.share() != spot.share.id());
+            Claim main = onKey.stream().max(BY_WEIGHT).orElse(read);
+            takePlace(new QueueName(share, endOf(main.span()), main.mode()));
         }
         lostOn.values().removeIf(ShareHandle::isClosed);
         all.addAll(lostOn.keySet());
-        claims = all.size() <= MAX_CLAIMS ? List.copyOf(all) : widened(all);
+        claims = all.size() <= calls.tuning.mostClaims() ? List.copyOf(all) : widened(all);
     }
 
     /**
      * Makes the next request. Leaders pass it over two margins before the deadline, and the call waits for one more, so a
      * grant that is on its way is still used.
+     *
+     * @param target the key that the call has just lost on, which decides the way, or null for the main session
      */
-    ToGateway.AskTurn ask(Call call, long nowMicros, long roundTripMicros, long marginMicros) {
+    void ask(Submission lost, @Nullable ShareKey target) {
+        long marginMicros = call.timing.marginMicros();
         asked = true;
-        givesUpAtMicros = call.deadlineMicros - marginMicros;
-        long patienceMicros = Math.max(0, givesUpAtMicros - marginMicros - nowMicros);
         held = false;
+        askedAtMicros = calls.loop.nowMicros();
+        givesUpAtMicros = call.timing.deadlineMicros - marginMicros;
+        long patienceMicros = Math.max(0, givesUpAtMicros - marginMicros - askedAtMicros);
         // A lease matters only when its holder stalls, so it has slack; but all who queue behind then wait it out.
-        // It allows a microsecond for ten bytes.
-        long neededMicros =
-                ToGateway.AskTurn.SPARE_LEASE_MICROS + 2 * (call.runMicros + roundTripMicros) + attemptBytes / 10;
-        long leaseMicros = Math.min(neededMicros << Math.min(turnsLost, MAX_DOUBLINGS), LONGEST_LEASE_MICROS);
-        return new ToGateway.AskTurn(
-                call.id, ++request, call.rank, leaseMicros, patienceMicros, call.options.label(), claims);
-    }
-
-    /** Returns what it last lost on, or null if no key has been to blame. */
-    KeptPlaces.@Nullable Wish wish() {
-        return wish;
+        long neededMicros = ToGateway.AskTurn.SPARE_LEASE_MICROS
+                + 2 * (call.timing.longestMicros() + calls.connection.probes().roundTripMicros())
+                + lost.transferMicros();
+        // Losing under a turn means that the lease was too short.
+        long leaseMicros =
+                Math.min((long) Math.scalb((double) neededMicros, turnsLost), calls.tuning.longestLeaseMicros());
+        var ask = new ToGateway.AskTurn(
+                call.id, ++request, rank, leaseMicros, patienceMicros, call.options.label(), claims);
+        if (target != null && lost.message.length <= MAX_SHORTCUT_BYTES) {
+            calls.shortcuts.ask(ask, target.share.id(), target.key);
+        } else {
+            calls.shortcuts.endErrand(call.id);
+            calls.connection.send(ask);
+        }
     }
 
     /** A doubt may last for hours, and each turn that meets it holds others off in vain. */
     boolean mayAskDespiteDoubt() {
-        return requestsInDoubt++ < MAX_REQUESTS_IN_DOUBT;
+        return hasQueued() && requestsInDoubt++ < calls.tuning.fewTries();
     }
 
-    boolean wasEverGranted() {
-        return everGranted;
+    boolean isAsked() {
+        return asked;
     }
 
-    long standInRank() {
-        return askedInView;
+    boolean isHeld() {
+        return held;
     }
 
     boolean isGivenUp(long nowMicros) {
@@ -120,27 +157,64 @@ final class Turn {
     }
 
     /** Tells whether the grant answers the latest request, and if so begins the turn. */
-    boolean onGranted(int grantedRequest) {
-        held = grantedRequest == request;
-        everGranted |= held;
-        return held;
+    boolean onGranted(int grantedRequest, long grantedRank, Submission lost, @Nullable ShareKey target) {
+        if (!asked || grantedRequest != request) {
+            return false;
+        }
+        held = true;
+        everGranted = true;
+        rank = grantedRank;
+        if (target != null && calls.shortcuts.knowsHotKeys() && lost.readAndWritten.contains(target)) {
+            calls.shortcuts.onGranted(target.share.id(), target.key, askedAtMicros);
+        }
+        return true;
     }
 
-    boolean isHeld() {
-        return held;
-    }
-
+    /** An attempt ends the turn at the gateway. */
     void onSubmit() {
         usedByLastAttempt = held;
-        end();
-    }
-
-    /** Forgets the turn, and tells whether the gateway may still have it. */
-    boolean end() {
-        boolean wasAsked = asked;
         asked = false;
         held = false;
-        return wasAsked;
+    }
+
+    /** Forgets a request that has gone with its session. */
+    void onSessionEnded() {
+        if (asked && !held) {
+            offerRank(lostInView);
+        }
+        asked = false;
+        held = false;
+    }
+
+    /** Gives the turn back, or withdraws the request for it. */
+    void end() {
+        if (asked) {
+            calls.shortcuts.send(call.id, new ToGateway.EndTurn(call.id).encode());
+            calls.shortcuts.endErrand(call.id);
+        }
+        asked = false;
+        held = false;
+    }
+
+    /** Leaves its place to a later call, unless this one has been served. */
+    void onCallEnded(@Nullable Outcome<?> outcome) {
+        boolean unserved = outcome instanceof Outcome.Aborted<?> aborted
+                ? aborted.reason() == AbortReason.CONFLICT
+                : outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown;
+        if (place != null && unserved) {
+            calls.places.keep(place, everGranted);
+        }
+    }
+
+    private void takePlace(QueueName queue) {
+        if (place != null) {
+            return;
+        }
+        Place kept = calls.places.take(queue);
+        if (kept != null && (rank == 0 || kept.rank() < rank)) {
+            rank = kept.rank();
+        }
+        place = kept != null ? kept : new Place(queue, rank != 0 ? rank : lostInView, false);
     }
 
     /** Replaces a great many claims with one range for each share and mode. */

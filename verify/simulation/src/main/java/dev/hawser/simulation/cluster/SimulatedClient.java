@@ -3,6 +3,7 @@ package dev.hawser.simulation.cluster;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.client.ClientSettings;
+import dev.hawser.client.ClientTuning;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
@@ -37,7 +38,12 @@ public final class SimulatedClient {
     private final Set<String> open = new TreeSet<>();
 
     /** Bodies wait for up to {@code bodyLagMicros} on a loop of their own, or with 0, run on the connection's. */
-    SimulatedClient(SimulatedCluster cluster, SimulatedProcess process, List<String> gateways, int bodyLagMicros) {
+    SimulatedClient(
+            SimulatedCluster cluster,
+            SimulatedProcess process,
+            List<String> gateways,
+            int bodyLagMicros,
+            ClientTuning tuning) {
         this.timeline = cluster.timeline();
         this.process = process;
         this.application = process.newLoop("application", LOOP_LAG_MICROS);
@@ -45,8 +51,8 @@ public final class SimulatedClient {
         this.gateways = gateways;
         Loop connection = process.newLoop("connection", LOOP_LAG_MICROS);
         Executor bodies = bodyLagMicros == 0 ? Runnable::run : process.newLoop("bodies", bodyLagMicros);
-        var settings =
-                new ClientSettings(gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, true, true, false);
+        var settings = new ClientSettings(
+                gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, true, true, false, tuning);
         this.hawser = HawserClient.start(settings, connection, cluster.links().dialer(process, connection));
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.client.ClientTuning;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Founding;
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
     private final List<SimulatedServer> servers = new ArrayList<>();
     private int serverCount;
     private int clientCount;
+    private boolean drawsClientTunings;
     private int addedGroups;
     private long clockJumpsMicros;
 
@@ -116,6 +118,11 @@ public final class SimulatedCluster {
         servers.remove(server);
     }
 
+    /** Has some of the processes that start from now on tuned at random. */
+    public void drawClientTunings() {
+        drawsClientTunings = true;
+    }
+
     /** Starts a process whose bodies wait for up to so long on a loop of their own, or with 0, run at once. */
     public SimulatedClient newClient(int bodyLagMicros) {
         return newClient(bodyLagMicros, gateways());
@@ -123,11 +130,16 @@ public final class SimulatedCluster {
 
     /** Starts a process that is given only some of the gateways. */
     public SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given) {
+        boolean drawn = drawsClientTunings && dice.chance(0.3);
+        return newClient(bodyLagMicros, given, drawn ? ClientTunings.draw(dice) : ClientTuning.DEFAULT);
+    }
+
+    public SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given, ClientTuning tuning) {
         double clockRate = 1 + dice.between(-20, 20) / 1_000.0;
         var process = new SimulatedProcess(timeline, dice.fork(), "client" + ++clientCount, clockRate);
         List<String> addresses =
                 given.stream().map(server -> server.member().address()).toList();
-        return new SimulatedClient(this, process, dice.some(addresses.size(), addresses), bodyLagMicros);
+        return new SimulatedClient(this, process, dice.some(addresses.size(), addresses), bodyLagMicros, tuning);
     }
 
     /** Starts a process, and runs until it has the shares open. */

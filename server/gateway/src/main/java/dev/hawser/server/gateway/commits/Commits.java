@@ -87,6 +87,9 @@ public final class Commits {
         // This lane keeps it encoded, but it is charged for what it will take in its leaders.
         int heldBytes = attempt.heldBytes();
         if (problem != null || !from.account().tryTake(heldBytes)) {
+            if (problem == null || problem.equals(OVERLOADED)) {
+                split.groups().forEach(group -> load(group).refused());
+            }
             refuse(caller, id, problem != null ? problem : OVERLOADED);
             return;
         }

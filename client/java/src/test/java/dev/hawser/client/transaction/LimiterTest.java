@@ -2,15 +2,18 @@ package dev.hawser.client.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.client.ClientTuning;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.WaitForecast;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A process that used to commit 500 a second in 10 ms is slowed by something that holding back does not cure. */
-class WindowTest {
-    private final Window window = new Window();
+class LimiterTest {
     private long nowMicros = Micros.ofSeconds(1);
+    private final WaitForecast forecast = new WaitForecast(ClientTuning.DEFAULT.slowSpellMicros(), nowMicros, 0);
+    private final Limiter limiter = new Limiter(ClientTuning.DEFAULT, forecast);
     private int awaitingTurns;
 
     @BeforeEach
@@ -22,41 +25,43 @@ class WindowTest {
     void itAcceptsADelayThatEveryAttemptHas() {
         comeBack(100, 10, attempt -> 400);
 
-        assertThat(window.hasRoom(100, 0)).isTrue();
+        assertThat(limiter.hasRoom(100, 0)).isTrue();
     }
 
     @Test
     void itDoesNotOutbidTheOtherProcessesWhileAnyAttemptShowsThatTheWayIsShort() {
         comeBack(100, 10, attempt -> attempt % 90 == 0 ? 50 : 400);
 
-        assertThat(window.hasRoom(100, 0)).isFalse();
+        assertThat(limiter.hasRoom(100, 0)).isFalse();
     }
 
     @Test
     void afterACutItOpensGently() {
         comeBack(500, 1, attempt -> 200);
         comeBack(500, 1, attempt -> 10);
-        assertThat(window.hasRoom(150, 0)).isFalse();
+        assertThat(limiter.hasRoom(150, 0)).isFalse();
 
-        comeBack(500, 2, attempt -> 10);
-        assertThat(window.hasRoom(150, 0)).isTrue();
+        comeBack(500, 3, attempt -> 10);
+        assertThat(limiter.hasRoom(150, 0)).isTrue();
     }
 
     @Test
     void aConvoyCutsItHoweverWideItWasButAFewHotKeysDoNot() {
         awaitingTurns = 80;
         comeBack(500, 1, attempt -> 10);
-        assertThat(window.hasRoom(1_000, 0)).isTrue();
+        assertThat(limiter.hasRoom(1_000, 0)).isTrue();
 
         awaitingTurns = 200;
         comeBack(500, 1, attempt -> 10);
-        assertThat(window.hasRoom(100, 0)).isFalse();
+        assertThat(limiter.hasRoom(100, 0)).isFalse();
     }
 
     private void comeBack(int perSecond, int seconds, IntUnaryOperator tookMillis) {
         for (int attempt = 0; attempt < perSecond * seconds; attempt++) {
             nowMicros += Micros.ofSeconds(1) / perSecond;
-            window.onBack(nowMicros - Micros.ofMillis(tookMillis.applyAsInt(attempt)), nowMicros, 40, awaitingTurns);
+            forecast.advance(nowMicros, 0);
+            forecast.onServed();
+            limiter.onBack(nowMicros - Micros.ofMillis(tookMillis.applyAsInt(attempt)), nowMicros, awaitingTurns);
         }
     }
 }

@@ -5,12 +5,12 @@ import dev.hawser.kernel.keys.Key;
 import org.jspecify.annotations.Nullable;
 
 /** A key in a share. Its hash is worked out where it is made, which is mostly off the loop. */
-final class Spot {
+final class ShareKey {
     final ShareHandle share;
     final Key key;
     private final int hash;
 
-    Spot(ShareHandle share, Key key) {
+    ShareKey(ShareHandle share, Key key) {
         this.share = share;
         this.key = key;
         // A key's own hash multiplies by 31, under which numbered keys collide.
@@ -23,7 +23,7 @@ final class Spot {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Spot that && share.id() == that.share.id() && key.equals(that.key);
+        return other instanceof ShareKey that && share.id() == that.share.id() && key.equals(that.key);
     }
 
     @Override

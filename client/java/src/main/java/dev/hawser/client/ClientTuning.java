@@ -1,0 +1,95 @@
+package dev.hawser.client;
+
+import dev.hawser.kernel.runtime.Micros;
+
+/**
+ * The numbers that the client's transactions are tuned by. They decide only when work waits, runs again or is refused. No value
+ * that the constructor accepts can make an answer wrong, and the simulation draws them at random to show that.
+ *
+ * @param sweepMicros how often calls in progress are looked at, for deadlines and for attempts to repeat
+ * @param queueingMicros how long attempts may queue in the cluster, beyond twice the time that they take on an idle one
+ * @param staleViewMicros how long a view may go without news before it counts as stale. A healthy one has news four times a second
+ * @param slowSpellMicros how long the cluster may be slow before that is believed to be its capacity. A server that takes over is
+ *     up to speed sooner, and whoever waits it out still has a third of the usual deadline
+ * @param resendMicros how long an attempt goes unanswered before it is sent again
+ * @param leastInFlight so many attempts may always be in flight, and a queue of so many calls refuses nothing
+ * @param mostInFlight just under what a gateway takes from one session by default, so that a burst waits here and is not refused
+ * @param hotKeys so many calls may await turns merely because some hot keys are behind, which holding back would not cure
+ * @param busyCalls with so many calls in progress, their threads are woken together and not one by one
+ * @param triesInProcess how often a call may lose to its own process on a key that it writes, before it asks for a turn
+ * @param fewTries how often a call tries what seldom helps: waiting for a key that it only reads, or a turn on a key in doubt
+ * @param cheapBodyMicros a slower body is too likely to lose again, and too dear to run again without a turn
+ * @param rerunsPerCommit how many of the calls that wait for any free key in a share run again, when a call frees some
+ * @param mostClaims a turn on more keys and ranges claims one range in each share
+ * @param longestLeaseMicros the longest lease that a turn asks for
+ */
+public record ClientTuning(
+        long sweepMicros,
+        long queueingMicros,
+        long staleViewMicros,
+        long slowSpellMicros,
+        long resendMicros,
+        int leastInFlight,
+        int mostInFlight,
+        int hotKeys,
+        int busyCalls,
+        int triesInProcess,
+        int fewTries,
+        long cheapBodyMicros,
+        int rerunsPerCommit,
+        int mostClaims,
+        long longestLeaseMicros) {
+
+    public static final ClientTuning DEFAULT = new ClientTuning(
+            /* sweepMicros= */ Micros.ofMillis(50),
+            /* queueingMicros= */ Micros.ofMillis(120),
+            /* staleViewMicros= */ Micros.ofSeconds(1),
+            /* slowSpellMicros= */ Micros.ofMillis(6_500),
+            /* resendMicros= */ Micros.ofSeconds(2),
+            /* leastInFlight= */ 4,
+            /* mostInFlight= */ 8_000,
+            /* hotKeys= */ 100,
+            /* busyCalls= */ 64,
+            /* triesInProcess= */ 64,
+            /* fewTries= */ 4,
+            /* cheapBodyMicros= */ Micros.ofMillis(20),
+            /* rerunsPerCommit= */ 2,
+            /* mostClaims= */ 512,
+            /* longestLeaseMicros= */ Micros.ofSeconds(30));
+
+    public ClientTuning {
+        requireBelow(0, sweepMicros, "sweeps must take a pause");
+        requireBelow(sweepMicros, resendMicros, "a sweep must come sooner than a resend, which it starts");
+        requireBelow(0, queueingMicros, "some queueing must be allowed");
+        requireBelow(queueingMicros, staleViewMicros, "the queueing that is allowed must not make a view stale");
+        requireBelow(sweepMicros, staleViewMicros, "a sweep must come sooner than a stale view, which it notices");
+        requireBelow(
+                staleViewMicros,
+                slowSpellMicros,
+                "a stale view must hold calls back before it is believed and refuses them");
+        requireBelow(0, leastInFlight, "some attempt must be allowed in flight");
+        requireBelow(leastInFlight - 1L, mostInFlight, "the least in flight must not be above the most");
+    }
+
+    /** Returns how long a rerun may keep the process's other calls waiting in line. */
+    public long slowRunMicros() {
+        return 5 * sweepMicros;
+    }
+
+    /** Returns the least time that an attempt is allowed for its answer. A deadline is noticed up to a sweep late. */
+    public long leastAnswerMicros() {
+        return 2 * sweepMicros;
+    }
+
+    /** Returns how soon an attempt is sent again after the refusal of one copy, when another may have got through. */
+    public long resendAfterRefusalMicros() {
+        return resendMicros / 8;
+    }
+
+    private static void requireBelow(long lower, long higher, String rule) {
+        if (lower >= higher) {
+            throw new IllegalArgumentException(
+                    "The client's tuning is out of order: " + rule + " (" + lower + " and " + higher + ").");
+        }
+    }
+}

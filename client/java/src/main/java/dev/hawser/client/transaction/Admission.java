@@ -1,0 +1,173 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.ClientTuning;
+import dev.hawser.kernel.runtime.WaitForecast;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets calls begin while the {@link Limiter} has room, queues the others, and refuses them by the rule of {@link WaitForecast}.
+ *
+ * <p>A call waits here before its body runs, so it has no snapshot to go stale and costs the cluster nothing. A new call meets the
+ * queue on its own thread, so that refusing it costs the loop nothing either. All else belongs to the loop.
+ *
+ * <p>While the view stands still, calls that read and write would only lose, ask for turns that they cannot use, and so hold
+ * off others. Only a few of them are then in flight, and the rest queue.
+ */
+final class Admission {
+    /** What a call takes up of the limit. */
+    enum Load {
+        NONE,
+        /** It runs, or its attempt has not yet come back in the view. */
+        IN_FLIGHT,
+        AWAITING_TURN
+    }
+
+    static final String TOO_MANY_BYTES =
+            "This connection's transactions in progress hold over 256 MB. Wait for some to end before starting more.";
+    static final String TOO_MANY_CALLS = "This connection has 100,000 transactions in progress. Wait for some to end.";
+    static final String TOO_FAST = "This connection starts transactions faster than the cluster commits them.";
+
+    // These two bound the process's memory, and are part of its contract.
+    private static final int MAX_CALLS = 100_000;
+    private static final long MAX_RETAINED_BYTES = 256 << 20;
+
+    private final ClientTuning tuning;
+    private final WaitForecast forecast;
+    private final Limiter limiter;
+    private final Set<Call> queue = new LinkedHashSet<>();
+    private int inFlight;
+    private int awaitingTurns;
+    private long retainedBytes;
+
+    private final AtomicInteger inProgress = new AtomicInteger();
+    private final AtomicInteger refused = new AtomicInteger();
+    private volatile boolean hasQueue;
+    private volatile boolean viewStandsStill;
+    private volatile long predictedWaitMicros;
+    private volatile long retryAfterMicros;
+
+    Admission(ClientTuning tuning, long nowMicros) {
+        this.tuning = tuning;
+        forecast = new WaitForecast(tuning.slowSpellMicros(), nowMicros, 0);
+        limiter = new Limiter(tuning, forecast);
+        retryAfterMicros = forecast.retryAfterMicros(0);
+    }
+
+    /** Counts a call in, and tells whether there is memory for it. Either way it must be counted out. Any thread may call it. */
+    boolean countIn() {
+        return inProgress.incrementAndGet() <= MAX_CALLS;
+    }
+
+    void countOut() {
+        inProgress.decrementAndGet();
+    }
+
+    /** Tells whether a call with such a deadline is refused, and if so counts it. Any thread may call it. */
+    boolean refuses(long allowedMicros) {
+        boolean refuses = predictedWaitMicros > allowedMicros;
+        if (refuses) {
+            refused.incrementAndGet();
+        }
+        return refuses;
+    }
+
+    /**
+     * Tells whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need
+     * a fresh one, or may need a share that is known to be down. Any thread may call it.
+     */
+    boolean defersBodies() {
+        return hasQueue && !viewStandsStill;
+    }
+
+    /** Any thread may call it. */
+    boolean viewStandsStill() {
+        return viewStandsStill;
+    }
+
+    /** Returns when a call that is refused now should be tried again. Any thread may call it. */
+    long retryAfterMicros() {
+        return retryAfterMicros;
+    }
+
+    /** Brings the forecast up to date. */
+    void review(long nowMicros, boolean viewNowStandsStill) {
+        if (viewStandsStill != viewNowStandsStill) {
+            viewStandsStill = viewNowStandsStill;
+        }
+        if (refused.get() > 0) {
+            forecast.onRefused(refused.getAndSet(0));
+        }
+        forecast.advance(nowMicros, queue.size() + inFlight);
+        if (hasQueue) {
+            publish();
+        }
+    }
+
+    /** Tells whether an attempt may be sent. Work that has been let in once is finished ahead of new work. */
+    boolean hasRoomFor(boolean wasLetIn) {
+        if (wasLetIn) {
+            return inFlight <= tuning.mostInFlight();
+        }
+        return !defersBodies() && limiter.hasRoom(inFlight, awaitingTurns);
+    }
+
+    /** Tells whether calls that need a fresh view must wait, with so many of the calls in flight left out of the count. */
+    boolean holdsBackForView(int leftOut) {
+        return viewStandsStill && inFlight - leftOut >= tuning.leastInFlight();
+    }
+
+    /** Returns the call that has waited longest, if there is room for it. It leaves the queue when it moves on. */
+    @Nullable
+    Call nextIfRoom() {
+        return !queue.isEmpty() && limiter.hasRoom(inFlight, awaitingTurns) && !holdsBackForView(0)
+                ? queue.iterator().next()
+                : null;
+    }
+
+    void enqueue(Call call) {
+        queue.add(call);
+        publish();
+    }
+
+    void dequeue(Call call) {
+        queue.remove(call);
+        publish();
+    }
+
+    void onLoadChanged(Load before, Load after) {
+        inFlight += (after == Load.IN_FLIGHT ? 1 : 0) - (before == Load.IN_FLIGHT ? 1 : 0);
+        awaitingTurns += (after == Load.AWAITING_TURN ? 1 : 0) - (before == Load.AWAITING_TURN ? 1 : 0);
+    }
+
+    /** Notes that an attempt has committed and come back in the view. */
+    void onBack(long sentMicros, long nowMicros) {
+        forecast.onServed();
+        limiter.onBack(sentMicros, nowMicros, awaitingTurns);
+    }
+
+    long recentMicros() {
+        return limiter.recentMicros();
+    }
+
+    long idleMicros() {
+        return limiter.idleMicros();
+    }
+
+    /** Counts so many more bytes of attempts, or fewer, and tells whether there is memory for all. */
+    boolean retain(long bytes) {
+        retainedBytes += bytes;
+        return retainedBytes <= MAX_RETAINED_BYTES;
+    }
+
+    /** A queue no longer than the floor refuses nothing. It is what keeps the cluster busy. */
+    private void publish() {
+        int waiting = queue.size();
+        double hopedPerMicro = (double) limiter.limit() / tuning.queueingMicros();
+        hasQueue = waiting > 0;
+        predictedWaitMicros = waiting > limiter.floor() ? forecast.predictedWaitMicros(waiting, hopedPerMicro) : 0;
+        retryAfterMicros = forecast.retryAfterMicros(waiting);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.Outcome;
+import dev.hawser.Outcome.Visibility;
+import dev.hawser.client.connection.Requests;
+import dev.hawser.client.safety.Attempts;
+import dev.hawser.client.threads.ListenerFailures;
+import dev.hawser.client.view.View;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a call's latest attempt, sends copies of it until one is answered, and keeps what is known of its commit. It decides
+ * when a copy goes, and {@link Attempts} what follows from that.
+ */
+final class Delivery {
+    private final Calls calls;
+    private final Call call;
+    private final Attempts attempts;
+    private Requests.@Nullable Request adoption;
+    private @Nullable Submission submission;
+    private @Nullable Object value;
+    private long sentMicros;
+    private long resendAtMicros;
+    private long commitTime;
+
+    Delivery(Calls calls, Call call, Attempts attempts) {
+        this.calls = calls;
+        this.call = call;
+        this.attempts = attempts;
+    }
+
+    /** Gets the sole use of an id that another process minted. It could be in use in any group, so all are asked. */
+    void adoptId(Runnable onAdopted, Consumer<Problem> onFailure) {
+        long adopter = calls.loop.random().nextLong() | 1;
+        adoption = calls.requests.send(
+                number -> new ToGateway.Adopt(number, call.id, adopter),
+                ToProcess.Adopted.class,
+                adopted -> {
+                    adoption = null;
+                    attempts.onIdAdopted();
+                    onAdopted.run();
+                    calls.letQueuedCallsIn();
+                },
+                onFailure);
+    }
+
+    String whyNotAdopted() {
+        return "Its id is from another connection, which takes an answer from every group. "
+                + Objects.requireNonNull(adoption).obstacle();
+    }
+
+    /** Keeps the result of a run in place of the last, and tells whether there is memory for it. */
+    boolean retain(Submission next, @Nullable Object nextValue) {
+        release();
+        submission = next;
+        value = nextValue;
+        return calls.admission.retain(next.message.length);
+    }
+
+    void release() {
+        if (adoption != null) {
+            adoption.cancel();
+        }
+        if (submission != null) {
+            calls.admission.retain(-submission.message.length);
+            submission = null;
+        }
+    }
+
+    /** Returns the attempt of the last run that returned, or null if none has. */
+    @Nullable
+    Submission submission() {
+        return submission;
+    }
+
+    void send() {
+        Submission attempt = Objects.requireNonNull(submission);
+        attempts.open(attempt.attempt.number(), !attempt.attempt.writesNothing());
+        sentMicros = calls.loop.nowMicros();
+        sendCopy(sentMicros);
+    }
+
+    /** The first copy may have gone by a shortcut. Later ones go by the main session. */
+    void resend() {
+        calls.shortcuts.endErrand(call.id);
+        sendCopy(calls.loop.nowMicros());
+    }
+
+    void resendSoon() {
+        resendAtMicros = calls.loop.nowMicros() + calls.tuning.resendAfterRefusalMicros();
+    }
+
+    void resendIfDue(long nowMicros) {
+        if (nowMicros >= resendAtMicros && calls.canResend()) {
+            resend();
+        }
+    }
+
+    void onDurable(long time) {
+        commitTime = time;
+        LongConsumer listener = call.options.durableListener();
+        try {
+            if (listener != null) {
+                listener.accept(time);
+            }
+        } catch (Throwable failure) {
+            ListenerFailures.report(
+                    "The listener for the durability of transaction " + call.publicId + " failed", failure);
+        }
+    }
+
+    long commitTime() {
+        return commitTime;
+    }
+
+    boolean isCommitIn(View view) {
+        return view.time() >= commitTime && !view.isInDoubt(call.id);
+    }
+
+    /** Returns how long the attempt has been on its way, less what its size explains. */
+    long delayMicros(long nowMicros) {
+        return Math.max(
+                0, nowMicros - sentMicros - Objects.requireNonNull(submission).transferMicros());
+    }
+
+    @SuppressWarnings("NullAway") // The value is of the body's type, which may include null.
+    Ending committed(Visibility visibility) {
+        return Ending.of(
+                new Outcome.Committed<@Nullable Object>(call.publicId, commitTime, call.runs(), visibility, value));
+    }
+
+    private void sendCopy(long nowMicros) {
+        byte[] message = Objects.requireNonNull(submission).message;
+        resendAtMicros = nowMicros + calls.tuning.resendMicros() + message.length;
+        attempts.beforeSendingCopy();
+        calls.shortcuts.send(call.id, message);
+    }
+}

@@ -1,0 +1,224 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.AbortReason;
+import dev.hawser.Conflict;
+import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.client.connection.Connection;
+import dev.hawser.client.connection.Problems;
+import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.view.ShareHandle;
+import dev.hawser.client.view.View;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has held one call up, and so the reason that it is given if it was not applied. The methods that only word a refusal
+ * may be called on any thread.
+ */
+final class Diagnosis {
+    /** An attempt that loses, a turn, and a second attempt. */
+    private static final int ROUND_TRIPS_FOR_A_RERUN = 3;
+
+    private final Calls calls;
+    private final Call call;
+
+    /** What other transactions last did to hold it up, if they have done anything. */
+    private @Nullable AbortReason obstacle;
+
+    private @Nullable ShareKey contested;
+    private boolean hasQueued;
+    private boolean hasLost;
+
+    Diagnosis(Calls calls, Call call) {
+        this.calls = calls;
+        this.call = call;
+    }
+
+    /** Returns the key that the call last lost on or waited for. */
+    @Nullable
+    ShareKey contested() {
+        return contested;
+    }
+
+    /** Tells whether the view has that key in doubt. */
+    boolean isContestedInDoubt() {
+        ShareCopy copy = contested == null ? null : calls.views.latest().find(contested.share.name());
+        return contested != null && copy != null && copy.firstInDoubt(contested.key) != null;
+    }
+
+    void onQueued() {
+        hasQueued = true;
+    }
+
+    void onLoss(@Nullable ShareKey target, boolean toRival) {
+        hasLost = true;
+        obstacle = toRival ? AbortReason.CONFLICT : obstacle;
+        contested = target != null ? target : contested;
+    }
+
+    void onLongWait(AbortReason reason, @Nullable ShareKey target) {
+        obstacle = reason;
+        contested = target;
+    }
+
+    Ending refused(RefusalReason reason, String advice) {
+        return reason == RefusalReason.OVERLOADED
+                ? refusedFor(calls.admission.retryAfterMicros(), reason, advice)
+                : Ending.of(new Outcome.Refused<>(call.publicId, reason, advice));
+    }
+
+    Ending refused(Problem problem) {
+        return refused(Problems.toRefusal(problem), problem.text());
+    }
+
+    /** Refuses a call that cannot get through the process's queue in time. */
+    Ending refusedByAdmission() {
+        return calls.admission.viewStandsStill() ? staleView() : refused(RefusalReason.OVERLOADED, Admission.TOO_FAST);
+    }
+
+    /** Refuses a call that cannot get through its line in time. */
+    Ending refusedByLine(long retryAfterMicros) {
+        if (calls.admission.viewStandsStill() || contested == null) {
+            return refusedByAdmission();
+        }
+        return refusedFor(
+                retryAfterMicros,
+                RefusalReason.OVERLOADED,
+                "Transactions on %s in share '%s' are started faster than they can take turns."
+                        .formatted(CollectionKey.describe(contested.key), contested.share.name()));
+    }
+
+    Ending unreachable() {
+        Problem trouble = calls.connection.trouble();
+        if (calls.connection.state() == ConnectionState.CLOSED) {
+            return refused(RefusalReason.CLOSED, trouble.text());
+        }
+        boolean denied = Problems.toRefusal(trouble) == RefusalReason.DENIED;
+        return refused(denied ? RefusalReason.DENIED : RefusalReason.UNAVAILABLE, trouble.text());
+    }
+
+    /** Returns the refusal for a call that cannot be sent as things stand, or null if it can. */
+    @Nullable
+    Ending refusalIfUnreachable(@Nullable Submission attempt) {
+        Connection connection = calls.connection;
+        if (!connection.takesCommits()) {
+            return unreachable();
+        }
+        if (attempt == null || !connection.hasUnavailableShares()) {
+            return null;
+        }
+        for (ShareHandle share : attempt.shares) {
+            if (connection.isUnavailable(share.id())) {
+                return refused(
+                        RefusalReason.UNAVAILABLE,
+                        "Share '" + share.name() + "' is unavailable: its group has no majority, or is cut off from "
+                                + "this gateway. The cluster's status tells which.");
+            }
+        }
+        return null;
+    }
+
+    /** Words a denial that no rerun would cure. */
+    Ending denied(Denial.Reason reason, Submission attempt, @Nullable ShareKey target) {
+        contested = target;
+        return switch (reason) {
+            case GUARD_FAILED ->
+                aborted(
+                        target != null && attempt.bounds(target)
+                                ? AbortReason.OUT_OF_BOUNDS
+                                : AbortReason.GUARD_FAILED);
+            case FENCED -> aborted(AbortReason.FENCED);
+            case OBJECT_TOO_LARGE ->
+                refused(
+                        RefusalReason.TOO_LARGE,
+                        "An update would take %s past the limit of %,d bytes. Split it into several objects."
+                                .formatted(
+                                        target == null ? "an object" : CollectionKey.describe(target.key),
+                                        Fields.MAX_OBJECT_BYTES));
+            case TOO_MUCH_WORK ->
+                refused(
+                        RefusalReason.TOO_LARGE,
+                        "Its moves in lists, its updates or its guards go through too much data at once. Split it into several transactions.");
+            case CLUSTER_FULL ->
+                refused(
+                        RefusalReason.CLUSTER_FULL,
+                        "It would grow the data, and a server's memory is full. Delete some data, or ask the operator for more room.");
+            case ID_UNUSABLE ->
+                refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
+            default ->
+                refused(
+                        RefusalReason.INVALID,
+                        "Its id or snapshot is from a time that this cluster has not reached. Run it with a new id.");
+        };
+    }
+
+    /** Says where the time went. Other transactions are blamed only if the body, the link and the view are not. */
+    Ending outOfTime(Stage stage) {
+        boolean isInBody = stage == Stage.RUNNING && call.timing.isInBody(call.runs());
+        long bodyMicros = call.timing.bodyMicros() + (isInBody ? call.timing.inStageMicros(calls.loop.nowMicros()) : 0);
+        Connection connection = calls.connection;
+        View view = calls.views.latest();
+        long allowedMicros = call.timing.allowedMicros;
+        long roundTripMicros = connection.probes().roundTripMicros();
+        if (stage == Stage.SENT || (stage == Stage.QUEUED && !connection.isUp())) {
+            return refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
+        } else if (stage == Stage.AWAITING_TOKEN) {
+            return refused(
+                    RefusalReason.STALE_VIEW,
+                    "This process's view, at %d, did not reach its token, %d. The view lags, or the token is not from this cluster."
+                            .formatted(view.time(), call.options.afterTime()));
+        } else if (bodyMicros > allowedMicros / 2) {
+            return refused(
+                    RefusalReason.TOO_LATE,
+                    "Its body took %,d ms, and its deadline is %,d ms. Make the body quicker, or allow it more time."
+                            .formatted(bodyMicros / 1_000, allowedMicros / 1_000));
+        } else if (stage == Stage.QUEUED || (obstacle == null && !hasLost)) {
+            return hasQueued
+                    ? refusedByAdmission()
+                    : refused(
+                            RefusalReason.TOO_LATE, "Its deadline passed before it could be sent. Allow it more time.");
+        } else if (obstacle == AbortReason.IN_DOUBT) {
+            return aborted(AbortReason.IN_DOUBT);
+        } else if (obstacle != AbortReason.NOTHING_CHANGED
+                && ROUND_TRIPS_FOR_A_RERUN * roundTripMicros > allowedMicros) {
+            return refused(
+                    RefusalReason.SLOW_LINK,
+                    "A round trip to the gateway takes %,d ms, and its deadline is %,d ms. Allow it more time."
+                            .formatted(roundTripMicros / 1_000, allowedMicros / 1_000));
+        } else if (calls.isLongWithoutNews(Micros.of(view.age())) || calls.viewLacksAnOverdueCommit()) {
+            return staleView();
+        }
+        return obstacle != null
+                ? aborted(obstacle)
+                : refused(RefusalReason.UNAVAILABLE, "Its attempts did not reach all their groups in time.");
+    }
+
+    private Ending staleView() {
+        return refusedFor(
+                calls.tuning.staleViewMicros(),
+                RefusalReason.STALE_VIEW,
+                "This process's view is " + calls.views.latest().age().toMillis()
+                        + " ms old. The group of some open share may be down, or the link may not carry all changes.");
+    }
+
+    private Ending refusedFor(long micros, RefusalReason reason, String cause) {
+        var retryAfter = Duration.of(micros, ChronoUnit.MICROS);
+        String advice = cause + " Try again in " + retryAfter.toMillis() + " ms.";
+        return Ending.of(new Outcome.Refused<>(call.publicId, reason, advice, retryAfter));
+    }
+
+    private Ending aborted(AbortReason reason) {
+        Conflict conflict = contested == null
+                ? null
+                : new Conflict(contested.share.name(), CollectionKey.describe(contested.key), call.options.label());
+        return Ending.of(new Outcome.Aborted<>(call.publicId, reason, call.runs(), conflict));
+    }
+}

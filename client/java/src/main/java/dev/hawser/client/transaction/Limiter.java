@@ -1,0 +1,121 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.ClientTuning;
+import dev.hawser.kernel.runtime.WaitForecast;
+
+/**
+ * Decides how many attempts a process may have in flight, from how long they take to come back in its view.
+ *
+ * <p>That time takes in every queue on the way, whether at a gateway, at a leader or in the process itself. It is also how stale
+ * the process's next snapshot is, so letting it grow makes conflicts, whose reruns make it grow more.
+ *
+ * <p>The limit is judged in rounds. It creeps up while most attempts are quick, and after two slow rounds it falls to its
+ * <i>floor</i>: a little less than carries the process's best recent rate at the delay that is allowed. Without a floor, a busy
+ * process would give way to the quiet ones until it had nothing. The floor also opens the limit quickly when the delay is gone.
+ */
+final class Limiter {
+    /** Below 1, so that some attempts are quick whenever the delay is only a queue. */
+    private static final double FLOOR = 0.75;
+
+    /** The cost of a wider limit shows a second later, as calls that await turns, so a large step would overshoot. */
+    private static final double GROWTH_PER_ROUND = 1.0 / 32;
+
+    /** Calls that await turns take up no more of the limit. The rest is for new work, which may not need their keys. */
+    private static final double MOST_FOR_TURNS = 0.75;
+
+    private final ClientTuning tuning;
+    private final WaitForecast forecast;
+    private int limit;
+
+    /** The shortest mean of any round, which is taken for the time that an attempt needs without queues. */
+    private long idleMicros;
+
+    /** When attempts began to be slow without exception. */
+    private long allSlowSinceMicros = Long.MAX_VALUE;
+
+    /** Attempts sent before then say nothing new. So a stall makes one slow round, however many it held up. */
+    private long slowAtMicros = Long.MIN_VALUE;
+
+    private boolean lastRoundWasSlow;
+    private long lastMeanMicros;
+    private long roundStartMicros;
+    private int samples;
+    private int slowSamples;
+    private long totalMicros;
+
+    Limiter(ClientTuning tuning, WaitForecast forecast) {
+        this.tuning = tuning;
+        this.forecast = forecast;
+        limit = tuning.mostInFlight();
+        idleMicros = tuning.slowSpellMicros();
+    }
+
+    int limit() {
+        return limit;
+    }
+
+    int floor() {
+        int carried = forecast.servedIn((long) (FLOOR * allowedMicros()));
+        return Math.max(tuning.leastInFlight(), Math.min(carried, tuning.mostInFlight()));
+    }
+
+    /** Tells whether a new call may begin, beside so many attempts in flight and so many calls that await turns. */
+    boolean hasRoom(int inFlight, int awaitingTurns) {
+        return inFlight + Math.min(awaitingTurns, (int) (MOST_FOR_TURNS * limit)) < limit;
+    }
+
+    /** Returns how long attempts have lately taken to come back. */
+    long recentMicros() {
+        return lastMeanMicros;
+    }
+
+    /** Returns how long attempts take when nothing queues. Until that is known, it is an optimistic guess. */
+    long idleMicros() {
+        return lastMeanMicros == 0 ? tuning.queueingMicros() : Math.max(1, idleMicros);
+    }
+
+    /** Notes that an attempt has come back, while so many calls awaited turns. */
+    void onBack(long sentMicros, long nowMicros, int awaitingTurns) {
+        long tookMicros = nowMicros - sentMicros;
+        boolean slow = tookMicros > allowedMicros();
+        allSlowSinceMicros = slow ? Math.min(allSlowSinceMicros, nowMicros) : Long.MAX_VALUE;
+        if (sentMicros < slowAtMicros) {
+            return;
+        }
+        if (samples++ == 0) {
+            roundStartMicros = nowMicros;
+        }
+        totalMicros += tookMicros;
+        slowSamples += slow ? 1 : 0;
+        if (nowMicros - roundStartMicros >= tuning.queueingMicros()) {
+            endRound(nowMicros, awaitingTurns);
+        }
+    }
+
+    private void endRound(long nowMicros, int awaitingTurns) {
+        boolean slow = slowSamples > samples / 2;
+        lastMeanMicros = totalMicros / samples;
+        idleMicros = Math.min(idleMicros, lastMeanMicros);
+        if (allSlowSinceMicros < nowMicros - tuning.slowSpellMicros() - tuning.staleViewMicros()) {
+            // The floor has had time to follow any loss of capacity, and still no attempt is quick. So the way has
+            // become longer.
+            idleMicros = lastMeanMicros;
+        }
+        // Each turn holds off younger attempts, which then ask for turns too. New work must not feed such a convoy.
+        boolean convoy = awaitingTurns > Math.max(tuning.hotKeys(), floor() / 2);
+        if (convoy || (slow && lastRoundWasSlow)) {
+            limit = floor();
+        } else if (!slow) {
+            limit = Math.max(floor(), Math.min(limit + 1 + (int) (GROWTH_PER_ROUND * limit), tuning.mostInFlight()));
+        }
+        slowAtMicros = slow ? nowMicros : slowAtMicros;
+        lastRoundWasSlow = slow;
+        samples = 0;
+        slowSamples = 0;
+        totalMicros = 0;
+    }
+
+    private long allowedMicros() {
+        return 2 * idleMicros + tuning.queueingMicros();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.hawser.kernel.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A queue that can serve 10 calls in each step of 10 ms, whose callers have a deadline of 10 s. */
+class WaitForecastTest {
+    private static final long STEP_MICROS = Micros.ofMillis(10);
+    private static final long DEADLINE_MICROS = Micros.ofSeconds(10);
+    private static final int ALWAYS_TAKEN = 100;
+
+    private final WaitForecast forecast = new WaitForecast(Micros.ofMillis(6_500), 0, 0);
+    private long nowMicros;
+    private int waiting;
+    private int served;
+    private int refused;
+
+    @BeforeEach
+    void runAtFullCapacity() {
+        run(2, 10, 10);
+    }
+
+    @Test
+    void anOverloadIsRefusedBeforeAnyWaitReachesTheDeadlineAndItsQueueEndsUpShort() {
+        for (int second = 0; second < 15; second++) {
+            run(1, 20, 10);
+            assertThat(waiting).isLessThan(5_100);
+        }
+
+        assertThat(served).isEqualTo(17_000);
+        assertThat(waiting).isLessThanOrEqualTo(ALWAYS_TAKEN);
+    }
+
+    @Test
+    void aMildOverloadIsRefusedToo() {
+        run(120, 11, 10);
+
+        assertThat(waiting).isLessThanOrEqualTo(ALWAYS_TAKEN);
+    }
+
+    @Test
+    void refusalsStopWhenTheOverloadDoes() {
+        run(7, 20, 10);
+        assertThat(refused).isPositive();
+        run(1, 9, 10);
+
+        refused = 0;
+        run(5, 9, 10);
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void aBurstIsRefusedNothingHoweverLarge() {
+        waiting = 50_000;
+        run(20, 5, 10);
+
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void aStallIsBelievedOnlyOnceItHasOutlastedTheMemory() {
+        run(6, 10, 0);
+        assertThat(refused).isZero();
+
+        run(1, 10, 0);
+        assertThat(refused).isPositive();
+    }
+
+    @Test
+    void aRefusedCallIsToldToComeBackWhenThoseAheadAreServed() {
+        assertThat(forecast.retryAfterMicros(3_000)).isBetween(2_900_000L, 3_100_000L);
+        assertThat(forecast.retryAfterMicros(0)).isEqualTo(500_000);
+    }
+
+    private void run(int seconds, int arrivalsPerStep, int capacityPerStep) {
+        for (int step = 0; step < 100 * seconds; step++) {
+            forecast.advance(nowMicros, waiting);
+            for (int i = 0; i < arrivalsPerStep; i++) {
+                if (waiting >= ALWAYS_TAKEN && forecast.predictedWaitMicros(waiting, 0) > DEADLINE_MICROS) {
+                    forecast.onRefused(1);
+                    refused++;
+                } else {
+                    waiting++;
+                }
+            }
+            for (int i = 0; i < capacityPerStep && waiting > 0; i++) {
+                forecast.onServed();
+                waiting--;
+                served++;
+            }
+            nowMicros += STEP_MICROS;
+        }
+    }
+}
