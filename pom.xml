@@ -42,12 +42,14 @@
     <module>verify/bench</module>
     <module>examples/demo</module>
     <module>verify/web</module>
+    <module>verify/kotlin</module>
     <module>cli</module>
     <module>verify/tools</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <kotlin.version>2.3.21</kotlin.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The starter is compiled against the oldest Spring Boot that it supports. -->
     <spring-boot.version>3.5.16</spring-boot.version>

@@ -2,6 +2,7 @@ export type { SharedCollection, SomeFields, Update } from './collections/collect
 export type { SharedCounter } from './collections/counter.js';
 export type { SharedList } from './collections/list.js';
 export { type EntryChange, follow, type SharedMap } from './collections/map.js';
+export type { Index } from './collections/local-index.js';
 export type { SharedQueue } from './collections/queue.js';
 export type { SharedSet } from './collections/set.js';
 export type { ConnectionState } from './connection/connection.js';
@@ -32,7 +33,7 @@ export type {
 export type { Share } from './share.js';
 export type { TransactionOptions } from './transaction/calls.js';
 export type { Transaction } from './transaction/draft.js';
-export { describeKey } from './values/collection-keys.js';
+export { describeKey, type Tuple } from './values/collection-keys.js';
 export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js';
 export type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
 export type { Unsubscribe } from './watch/listeners.js';

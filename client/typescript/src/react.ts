@@ -1,8 +1,101 @@
-import { type DependencyList, useCallback, useEffect, useMemo, useState, useSyncExternalStore } from 'react';
+import {
+  createContext,
+  createElement,
+  type DependencyList,
+  type ReactNode,
+  useCallback,
+  useContext,
+  useEffect,
+  useMemo,
+  useRef,
+  useState,
+  useSyncExternalStore,
+} from 'react';
 import type { ConnectionState } from './connection/connection.js';
-import type { Hawser } from './hawser.js';
+import { type ConnectOptions, Hawser } from './hawser.js';
+import type { Share } from './share.js';
 import type { ReadContext } from './view/snapshot.js';
 import { LiveQuery } from './watch/live-query.js';
+
+const HawserContext = createContext<Hawser | undefined>(undefined);
+
+export interface HawserProviderProps extends ConnectOptions {
+  /** The gateways, as for `Hawser.connect`. */
+  readonly addresses: string | readonly string[];
+  /** What is shown until the connection is made. */
+  readonly fallback?: ReactNode;
+  /** What is shown if it cannot be made. Without this, the error goes to the nearest error boundary. */
+  readonly renderError?: (error: Error, retry: () => void) => ReactNode;
+  readonly children?: ReactNode;
+}
+
+/**
+ * Connects when it mounts, gives its children the connection, and closes that when it unmounts. It connects anew if the
+ * addresses, the deadline or a token given as text change. Of a token's function it always calls the latest.
+ */
+export function HawserProvider(props: HawserProviderProps): ReactNode {
+  const { addresses, token, deadlineMs, fallback, renderError, children } = props;
+  const [tries, setTries] = useState(0);
+  const latest = useRef(props);
+  useEffect(() => void (latest.current = props));
+
+  const currentToken = () => {
+    const source = latest.current.token;
+    return typeof source === 'function' ? source() : (source ?? '');
+  };
+  const { value, error } = useOpened(
+    () => Hawser.connect(addresses, { ...props, token: typeof token === 'function' ? currentToken : token }),
+    [String(addresses), typeof token === 'function' || token, deadlineMs, tries],
+  );
+
+  if (error && renderError) return renderError(error, () => setTries(tries + 1));
+  if (error) throw error;
+  return value ? createElement(HawserContext.Provider, { value }, children) : fallback;
+}
+
+/** Returns the connection of the nearest `HawserProvider`. */
+export function useHawser(): Hawser {
+  const hawser = useContext(HawserContext);
+  if (!hawser) throw new Error('This hook needs a HawserProvider above its component.');
+  return hawser;
+}
+
+/**
+ * Keeps a share open while the component is mounted. It returns undefined until the share's copy has arrived, and throws
+ * to the nearest error boundary if the share cannot be opened. Components that use one share have one copy of it.
+ *
+ * @param options with `create`, a share that does not exist is created
+ */
+export function useShare(name: string, { create = false } = {}): Share | undefined {
+  const hawser = useHawser();
+  const { value, error } = useOpened(() => (create ? hawser.create(name) : hawser.open(name)), [hawser, name, create]);
+  if (error) throw error;
+  return value;
+}
+
+/** Opens something, and closes it when the dependencies change or the component unmounts, even if it arrives only later. */
+function useOpened<T extends { close(): void }>(
+  open: () => Promise<T>,
+  dependencies: DependencyList,
+): { value?: T; error?: Error } {
+  // A render comes before the effects of its change, and must not be given what was opened for the old dependencies.
+  const request = useMemo(() => ({}), dependencies);
+  const [result, setResult] = useState<{ request: object; value?: T; error?: Error }>();
+  useEffect(() => {
+    let isWanted = true;
+    let opened: T | undefined;
+    open().then(
+      (value) => (isWanted ? setResult({ request, value: (opened = value) }) : value.close()),
+      (cause) => isWanted && setResult({ request, error: cause instanceof Error ? cause : new Error(String(cause)) }),
+    );
+    return () => {
+      isWanted = false;
+      setResult(undefined);
+      opened?.close();
+    };
+  }, [request]);
+  return result?.request === request ? result : {};
+}
 
 /**
  * Returns the query's result, and renders again when something that it read changes. All the components of one render

@@ -3,7 +3,7 @@ import { SharedList } from './collections/list.js';
 import { SharedMap } from './collections/map.js';
 import { SharedQueue } from './collections/queue.js';
 import { SharedSet } from './collections/set.js';
-import { KEY_CODECS, type KeyCodec, type KeyTypes } from './values/collection-keys.js';
+import { KEY_CODECS, type KeyCodec, type KeyTypes, type Tuple } from './values/collection-keys.js';
 
 /** A named group of collections, of which this process has a live copy. A collection exists once it is used. */
 export class Share {
@@ -16,10 +16,11 @@ export class Share {
     this.#release = release;
   }
 
-  /** The type of the keys is part of a map's identity: the same name with other keys is another map. */
+  /** A map that is used with another type of key than it holds throws a `MappingError`. */
   map<V>(name: string, keys?: 'string' | 'uuid'): SharedMap<string, V>;
   map<V>(name: string, keys: 'integer'): SharedMap<number, V>;
   map<V>(name: string, keys: 'bigint'): SharedMap<bigint, V>;
+  map<V, K extends Tuple = Tuple>(name: string, keys: 'tuple'): SharedMap<K, V>;
   map<V>(name: string, keys: keyof KeyTypes = 'string'): SharedMap<unknown, V> {
     return new SharedMap(this.name, name, KEY_CODECS[keys] as KeyCodec<unknown>);
   }

@@ -40,6 +40,19 @@ test('Java and TypeScript read what the other has written', async () => {
   expect(await cluster.ask('check-cargo')).toBe('[true, true, {a=Aarhus, b=Bergen}, [from Java, from TypeScript], 42]');
 });
 
+test('both clients share sealed types, and keys that are records', async () => {
+  await cluster.ask('write-jobs');
+  const { hawser, share } = await start('cargo');
+  type Job = { $type: 'Lift'; box: string } | { $type: 'Pause'; minutes: number };
+  const jobs = share.map<Job, [day: string, crane: number]>('jobs', 'tuple');
+  expect([...jobs.scan(hawser.snapshot())]).toEqual([[['2027-01-05', 300], { $type: 'Lift', box: 'X' }]]);
+
+  await hawser.transact((tx) => jobs.put(tx, ['2027-01-05', 300], { $type: 'Pause', minutes: 5 }));
+
+  expect(jobs.values(hawser.snapshot())).toEqual([{ $type: 'Pause', minutes: 5 }]);
+  expect(await cluster.ask('check-jobs')).toBe('{Shift[day=2027-01-05, crane=300]=Pause[minutes=5]}');
+});
+
 test('a put keeps the fields that it does not name, and removes those that it names with null', async () => {
   const { hawser, share } = await start('versions');
   const newer = share.map<{ status: string; seal: string; note: string }>('boxes');

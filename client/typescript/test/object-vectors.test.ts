@@ -3,12 +3,12 @@ import { expect, test } from 'vitest';
 import { Decimal, Duration, Instant, Opaque, Ref, Uuid } from '../src/index.js';
 import { bytesOfKey } from '../src/kernel/keys.js';
 import { narrowed } from '../src/kernel/writer.js';
-import { KEY_CODECS, type KeyCodec, Kind, prefixOf } from '../src/values/collection-keys.js';
+import { KEY_CODECS, type KeyCodec, type KeyTypes, Kind, prefixOf } from '../src/values/collection-keys.js';
 import { decodeObject, encodeObject } from '../src/values/objects.js';
 import { decodeValue, encodeValue } from '../src/values/values.js';
 
 type Described = Record<string, any>;
-type KeyVector = { collection: string; kind: string; key: string; hex?: string };
+type KeyVector = { collection: string; kind: string; key: any; hex?: string };
 
 const vectors: { values: Described[]; objects: Described[]; keys: KeyVector[] } = JSON.parse(
   readFileSync(new URL('../../../docs/object-vectors.json', import.meta.url), 'utf8'),
@@ -43,11 +43,13 @@ function build(described: Described): unknown {
 function keyOf({ collection, kind, key }: KeyVector): string {
   if (kind === 'counter' || kind === 'queue') return prefixOf(collection, Kind[kind]);
   if (kind === 'list') return `${prefixOf(collection, Kind.list)}v${key}`;
-  const isInteger = kind.startsWith('integer');
-  const codec: KeyCodec<unknown> = KEY_CODECS[isInteger ? 'bigint' : kind.startsWith('uuid') ? 'uuid' : 'string'];
-  const stored = codec.encode(isInteger ? BigInt(key) : key);
-  expect(String(codec.decode(stored))).toBe(key);
-  return prefixOf(collection, (kind.endsWith('Map') ? Kind.map : Kind.set) + codec.variant) + stored;
+  const [, type, family] = /(.*)(Map|Set)/.exec(kind)!;
+  const codec: KeyCodec<unknown> = KEY_CODECS[type === 'integer' ? 'bigint' : (type as keyof KeyTypes)];
+  const toPart = (part: any) => (part.uuid ? new Uuid(part.uuid) : part);
+  const value = type === 'integer' ? BigInt(key) : type === 'tuple' ? key.map(toPart) : key;
+  const stored = codec.encode(value);
+  expect(codec.decode(stored)).toEqual(value);
+  return prefixOf(collection, family === 'Map' ? codec.kinds.map : codec.kinds.set) + stored;
 }
 
 test.for(vectors.values)('the value $name has the bytes that Java gives it', (vector) => {

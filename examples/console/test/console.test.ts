@@ -1,8 +1,9 @@
 import { fileURLToPath } from 'node:url';
 import type { Browser } from 'playwright-core';
 import { afterAll, afterEach, beforeAll, expect, test } from 'vitest';
+import { launchBrowser } from '../../../verify/web/testing/browser.js';
 import { JavaProgram } from '../../../verify/web/testing/java.js';
-import { launchBrowser, Planner } from './planner.js';
+import { Planner } from './planner.js';
 
 // The simulated traffic runs throughout, but leaves these two shares to planners.
 const CUSTOMS = 'port/customs';
@@ -37,7 +38,7 @@ test('the map and the schedule move by themselves, and the cluster panel fills i
   await expect
     .poll(() => ada.page.locator('.trend b').allInnerTexts())
     .toEqual(Array(2).fill(expect.stringMatching(/^[1-9]/)));
-  await expect.poll(() => ada.page.locator('.hot').innerText()).toContain('manifest/revision');
+  await expect.poll(() => ada.page.locator('.hot').innerText()).toMatch(/manifest\/revision.*\d conflicts?/s);
 });
 
 test('a move between shares is pending, then confirmed, and seen on the other page', async () => {

@@ -2,11 +2,12 @@ import { HawserError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { get } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
-import { checkedKey, type KeyCodec, Kind } from '../values/collection-keys.js';
+import { checkedKey, type KeyCodec } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
 import { Ref } from '../values/types.js';
 import type { Changes, ReadContext, Snapshot } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
+import { Index } from './local-index.js';
 import { requireVersion, versionOf } from './versions.js';
 
 /** What happened to one entry of a map. A value is undefined where there was no entry. */
@@ -22,7 +23,7 @@ export class SharedMap<K, V> extends SharedCollection {
 
   /** @internal */
   constructor(share: string, name: string, codec: KeyCodec<K>) {
-    super(share, name, Kind.map + codec.variant);
+    super(share, name, codec.kinds.map);
     this.#codec = codec;
   }
 
@@ -99,6 +100,21 @@ export class SharedMap<K, V> extends SharedCollection {
 
   ref(key: K): Ref<V> {
     return new Ref(this.share, this.#encode(key));
+  }
+
+  /**
+   * Makes a local index. Keep it: it is built on first use, and after that only follows changes.
+   *
+   * @param attribute a pure function that gives any value that could be shared, or null or undefined to leave an entry out
+   */
+  index<A>(attribute: (value: V) => A | null | undefined): Index<A, K, V> {
+    const source = {
+      share: this.share,
+      range: this.range,
+      reader: (context: ReadContext) => this.reader(context),
+      keyAt: (stored: Key) => this.#decode(stored),
+    };
+    return new Index(source, attribute);
   }
 
   /** Returns the keys that were added, changed or deleted. */

@@ -1,7 +1,7 @@
 import { NO_BYTES } from '../kernel/fields.js';
 import type { Key } from '../kernel/keys.js';
 import type { Transaction } from '../transaction/draft.js';
-import { checkedKey, type KeyCodec, Kind } from '../values/collection-keys.js';
+import { checkedKey, type KeyCodec } from '../values/collection-keys.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
 
@@ -11,7 +11,7 @@ export class SharedSet<E> extends SharedCollection {
 
   /** @internal */
   constructor(share: string, name: string, codec: KeyCodec<E>) {
-    super(share, name, Kind.set + codec.variant);
+    super(share, name, codec.kinds.set);
     this.#codec = codec;
   }
 

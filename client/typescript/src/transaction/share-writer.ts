@@ -15,7 +15,7 @@ export class ShareWriter extends ShareReader {
   /** The key in doubt that ended the run, if one did. */
   doubtful: Key | undefined;
 
-  protected tree: Tree;
+  tree: Tree;
   readonly #keysRead = new Set<Key>();
   readonly #rangesRead: KeyRange[] = [];
   readonly #guards: Guard[] = [];
@@ -74,7 +74,7 @@ export class ShareWriter extends ShareReader {
     return { share: this.base.id, reads, guards: this.#guards, writes: [...this.#writes] };
   }
 
-  protected dependOn(span: Span): void {
+  dependOn(span: Span): void {
     if (typeof span === 'string') this.#keysRead.add(span);
     else this.#addRange(span);
     const doubtful = this.base.firstInDoubt(span);

@@ -22,10 +22,11 @@ interface Doubt {
 export abstract class ShareReader {
   /** The copy that is read, without any writes of a transaction. */
   abstract readonly base: ShareCopy;
-  protected abstract readonly tree: Tree;
+  /** All objects. Whoever learns something from them must say so to `dependOn`. */
+  abstract readonly tree: Tree;
 
   /** Notes that the reader's result rests on these keys, and throws if one is in doubt. */
-  protected abstract dependOn(span: Span): void;
+  abstract dependOn(span: Span): void;
 
   /** Returns the reader's own writes so far that name the key. */
   abstract writesTo(key: Key): readonly Write[];
@@ -75,7 +76,7 @@ export class ShareCopy extends ShareReader {
     return [];
   }
 
-  protected dependOn(span: Span): void {
+  dependOn(span: Span): void {
     const doubtful = this.firstInDoubt(span);
     if (doubtful !== undefined) throw new InDoubtError(this.name, describeKey(doubtful));
   }

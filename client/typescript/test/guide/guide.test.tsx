@@ -56,6 +56,13 @@ test('the lift reads nothing, and its guard lets it happen once', async () => {
 
   expect([await applied(hawser, lift), await applied(hawser, lift)]).toEqual([true, false]);
   expect(log.values(hawser.snapshot())).toEqual(['MSKU1 lifted']);
+
+  const byNumber = yard.index((container) => container.number);
+  const byStatus = yard.index((container) => container.status);
+
+  const [slot] = byNumber.findAny(hawser.snapshot(), 'MSKU1') ?? [];
+  const onCranes = byStatus.find(hawser.snapshot(), 'ON_CRANE');
+  expect([slot, ...onCranes.keys()]).toEqual(['A-12', 'A-12']);
 });
 
 test('a put replaces or edits, and an overwrite keeps nothing', async () => {
@@ -79,13 +86,14 @@ test('a put replaces or edits, and an overwrite keeps nothing', async () => {
   expect(results).toEqual([{ number: 'MSKU1' }, { number: 'MSKU2', seal: 'S1' }, { number: 'MSKU3' }]);
 });
 
-test('every sample in docs/typescript.md is in this folder', () => {
+test('every sample in docs/typescript.md is in this folder or in the React example', () => {
   const read = (path: string) => readFileSync(new URL(path, import.meta.url), 'utf8').replace(/^ +/gm, '');
   const code = readdirSync(new URL('.', import.meta.url))
+    .concat('../../../../examples/react/src/App.tsx')
     .map(read)
     .join('\n');
   const samples = [...read('../../../../docs/typescript.md').matchAll(/^`{3}tsx?\n(.*?)^`{3}/gms)];
 
-  expect(samples).toHaveLength(5);
+  expect(samples).toHaveLength(7);
   for (const [, sample] of samples) expect(code).toContain(sample);
 });

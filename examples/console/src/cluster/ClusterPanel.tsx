@@ -44,12 +44,15 @@ function Servers({ servers, groups }: Status) {
 }
 
 function HotObjects({ hottest }: Status) {
-  if (hottest.length === 0) return <p className="hint">No transaction has lost a race lately.</p>;
+  if (hottest.length === 0) return <p className="hint">No transactions have conflicted lately.</p>;
   return (
     <ul>
       {hottest.slice(0, SHOWN_HOT_OBJECTS).map(({ share, key, losses }) => (
         <li key={share + key}>
-          <b>{describeKey(atob(key))}</b> <span>{share}</span> <em>{losses} lost</em>
+          <b>{describeKey(atob(key))}</b> <span>{share}</span>{' '}
+          <em title="Each time, a transaction found that another had changed this object first, and had to start again.">
+            {losses} {losses === 1 ? 'conflict' : 'conflicts'}
+          </em>
         </li>
       ))}
     </ul>

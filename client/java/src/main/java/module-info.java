@@ -7,6 +7,7 @@ module dev.hawser {
     requires dev.hawser.kernel;
     requires dev.hawser.net;
     requires org.slf4j;
+    requires static kotlin.reflect;
 
     exports dev.hawser;
 }

@@ -14,7 +14,10 @@ public interface Ref<T> {
     /** Returns the name of the target's map. */
     String map();
 
-    /** Returns the target's key: a {@code String}, a {@code Long} (also for integer keys) or a {@code UUID}. */
+    /**
+     * Returns the target's key as it is stored: a {@code String} (also for enums and dates), a {@code Long} (also for
+     * integers), a {@code UUID}, or for a record a {@code List} of those.
+     */
     Object key();
 
     /** Returns the target, or null if there is none. */

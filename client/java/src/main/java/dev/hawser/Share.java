@@ -14,8 +14,11 @@ import dev.hawser.client.collections.StoredSet;
  * Its name and kind identify it. Using a map or set with another type of key than it holds throws {@link
  * MappingException}. A name has 1 to 100 characters, with no slash or control character.
  *
- * <p>Keys are {@code String}, {@code Long}, {@code Integer} or {@code UUID}. Numbers sort by value, strings by code
- * point, and UUIDs as their text does. Values are records, enums, primitives and their boxes, {@code String}, {@code
+ * <p>Keys are {@code String}, {@code Long}, {@code Integer}, {@code UUID}, enums, {@code LocalDate}, {@code LocalTime},
+ * {@code LocalDateTime}, {@code YearMonth}, {@code Instant}, or records of these. Numbers and times sort by value, strings
+ * by code point, UUIDs and enums as their text does, and records by their components in order.
+ *
+ * <p>Values are records, sealed interfaces of records, Kotlin data classes, enums, primitives and their boxes, {@code String}, {@code
  * byte[]}, {@code UUID}, {@code BigDecimal}, {@code BigInteger}, and the dates, times and durations of {@code
  * java.time}. A record's components may be null, and may also be a {@code List}, {@code Set}, {@code Map}, {@code
  * Optional} or {@link Ref} of any of these. Any other type throws {@link MappingException} here, before anything is

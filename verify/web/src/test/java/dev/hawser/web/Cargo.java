@@ -1,5 +1,6 @@
 package dev.hawser.web;
 
+import java.time.LocalDate;
 import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.Ref;
@@ -30,6 +31,14 @@ final class Cargo {
             @Nullable List<String> notes,
             Ref<Item> next) {}
 
+    record Shift(LocalDate day, int crane) {}
+
+    sealed interface Job {
+        record Lift(String box) implements Job {}
+
+        record Pause(int minutes) implements Job {}
+    }
+
     private final Hawser hawser;
     private final Share share;
     private final SharedMap<Integer, Item> items;
@@ -58,6 +67,19 @@ final class Cargo {
                         share.queue("log", String.class).values(tx),
                         share.counter("count").get(tx))
                 .toString());
+    }
+
+    String writeJobs() throws OutcomeUnknownException {
+        hawser.run(tx -> jobs().put(tx, new Shift(LocalDate.of(2027, 1, 5), 300), new Job.Lift("X")));
+        return "written";
+    }
+
+    String checkJobs() throws OutcomeUnknownException {
+        return hawser.transact(tx -> jobs().entries(tx).toString());
+    }
+
+    private SharedMap<Shift, Job> jobs() {
+        return share.map("jobs", Shift.class, Job.class);
     }
 
     private Item item(int weightKg) {

@@ -35,7 +35,9 @@ public final class ClusterFixture {
             converse(cluster.addresses(), words -> switch (words[0]) {
                 case "write-cargo" -> cargo.write();
                 case "check-cargo" -> cargo.check();
-                case "play" -> player.play(words[1], words[2]);
+                case "write-jobs" -> cargo.writeJobs();
+case "check-jobs" -> cargo.checkJobs();
+case "play" -> player.play(words[1], words[2]);
                 default -> throw new IllegalArgumentException("There is no command " + words[0]);
             });
         }

@@ -36,12 +36,12 @@ class TypeScriptTest {
     }
 
     @Test
-    void theConsoleWorksInABrowser() throws Exception {
+    void theConsoleAndTheReactExampleWorkInABrowser() throws Exception {
         build();
         boolean hasBrowser =
                 System.getenv("CHROMIUM") != null || BROWSERS.stream().anyMatch(TypeScriptTest::isOnPath);
-        skipUnless(hasBrowser, "the console's browser tests, which need Chromium on the PATH or named by $CHROMIUM");
-        run("npm", "test", "--workspace", "examples/console");
+        skipUnless(hasBrowser, "the browser tests, which need Chromium on the PATH or named by $CHROMIUM");
+        run("npm", "test", "--workspace", "examples/console", "--workspace", "examples/react");
     }
 
     private static void build() throws Exception {

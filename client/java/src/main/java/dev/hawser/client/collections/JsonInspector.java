@@ -1,5 +1,6 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.client.values.KeyType;
 import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
@@ -72,7 +73,7 @@ public final class JsonInspector implements ShareInspector {
         ShareReader reader = Raw.reader(context, share);
         for (CollectionKind kind : CollectionKind.values()) {
             CollectionKey collection = CollectionKey.of(name, kind);
-            Key stored = parse(collection, key);
+            Key stored = kind.keyType() == KeyType.TUPLE ? search(reader, collection, key) : parse(collection, key);
             if (stored != null && reader.get(stored) != null) {
                 return read(reader, collection, stored);
             }
@@ -105,6 +106,12 @@ public final class JsonInspector implements ShareInspector {
         List<String> ids = new ArrayList<>();
         reader.scan(new ListOrder(list.prefix()).positions(), (key, object) -> ids.add(StoredList.idIn(object)));
         return ids;
+    }
+
+    private static @Nullable Key search(ShareReader reader, CollectionKey collection, String text) {
+        List<Key> found = new ArrayList<>(1);
+        reader.scan(collection.range(), (key, object) -> !(collection.textOf(key).equals(text) && found.add(key)));
+        return found.isEmpty() ? null : found.get(0);
     }
 
     private static @Nullable Key parse(CollectionKey collection, String text) {

@@ -1,36 +1,188 @@
 package dev.hawser.client.collections;
 
-import dev.hawser.MappingException;
+import java.util.ArrayList;
 import dev.hawser.client.values.CollectionKey;
-import dev.hawser.client.values.KeyType;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.time.Instant;
+import java.util.Iterator;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.client.values.KeyType;
+import java.util.List;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.Locale;
+import java.util.Map;
+import dev.hawser.MappingException;
+import java.lang.invoke.MethodType;
+import java.util.Objects;
+import dev.hawser.client.mapping.Shape;
+import dev.hawser.client.raw.ShareCopy;
+import java.util.stream.Stream;
+import java.time.temporal.TemporalAccessor;
+import java.lang.reflect.Type;
 import java.util.UUID;
+import java.time.YearMonth;
+/**
+ * A Java class that can serve as a key, and how it is stored. A key is taken apart into strings, longs and UUIDs, which
+ * sort as it does. A record gives the parts of its components in their order, and anything else gives one part.
+ */
+final class KeyClass<K> {
+    /** {@link Instant#toString} leaves out a fraction of zero, and would then sort after the rest of its second. */
+    private static final DateTimeFormatter INSTANT = new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
 
-/** A Java class that can serve as a key, and how it is stored. */
-record KeyClass<K>(Class<K> javaType, KeyType stored) {
-    static <K> KeyClass<K> of(Class<K> type) {
-        if (type == String.class) {
-            return new KeyClass<>(type, KeyType.STRING);
+    private static final Map<Class<?>, Splitter> SCALARS = Map.ofEntries(
+            Map.entry(String.class, new Scalar(KeyType.STRING, key -> (String) key, part -> (String) part)),
+            Map.entry(UUID.class, new Scalar(KeyType.UUID, key -> (UUID) key, part -> (UUID) part)),
+            Map.entry(Long.class, new Scalar(KeyType.INTEGER, key -> ((Number) key).longValue(), part -> (Long) part)),
+            Map.entry(Integer.class, new Scalar(KeyType.INTEGER, key -> ((Number) key).longValue(), part -> Math.toIntExact((Long) part))),
+            Map.entry(LocalDate.class, text(key -> dated(key.toString()), LocalDate::parse)),
+            Map.entry(LocalDateTime.class, text(key -> dated(key.toString()), LocalDateTime::parse)),
+            Map.entry(YearMonth.class, text(key -> dated(key.toString()), YearMonth::parse)),
+            Map.entry(LocalTime.class, text(Object::toString, LocalTime::parse)),
+            Map.entry(Instant.class, text(key -> dated(INSTANT.format((Instant) key)), Instant::parse)));
+
+    private static final ClassValue<KeyClass<?>> BY_CLASS = new ClassValue<>() {
+        @Override
+        protected KeyClass<?> computeValue(Class<?> type) {
+            return new KeyClass<>(type);
         }
-        if (type == Long.class || type == Integer.class) {
-            return new KeyClass<>(type, KeyType.INTEGER);
-        }
-        if (type == UUID.class) {
-            return new KeyClass<>(type, KeyType.UUID);
-        }
-        throw new MappingException(type.getName() + " cannot be a key. Use String, Long, Integer or UUID.");
+    };
+
+    private final Class<K> type;
+    private final Splitter splitter;
+
+    private KeyClass(Class<K> type) {
+        this.type = type;
+        splitter = splitterOf(type, List.of());
     }
 
-    /** Returns the key that is stored so in the collection. */
-    K in(CollectionKey collection, Key stored) {
-        Object key = collection.entryOf(stored);
-        if (javaType == Integer.class && key instanceof Long number) {
-            if (number != number.intValue()) {
-                throw new MappingException(
-                        "The key " + number + " in '" + collection.name() + "' is no Integer. Use Long keys.");
+    @SuppressWarnings("unchecked")
+    static <K> KeyClass<K> of(Class<K> type) {
+        return (KeyClass<K>) BY_CLASS.get(type);
+    }
+
+    KeyType stored() {
+        return splitter instanceof Scalar scalar ? scalar.stored() : KeyType.TUPLE;
+    }
+
+    /** Many classes are stored as strings or as tuples. Reading one key shows whether a date or a record is the right one. */
+    void check(CollectionKey collection, ShareCopy copy) {
+        if (stored() == KeyType.TUPLE || TemporalAccessor.class.isAssignableFrom(type)) {
+            Key first = copy.pages().firstIn(collection.range());
+            if (first != null) {
+                in(collection, first);
             }
-            return javaType.cast(number.intValue());
         }
-        return javaType.cast(key);
+    }
+
+    /** Returns the key under which the collection stores this one. */
+    Key store(CollectionKey collection, K key) {
+        Objects.requireNonNull(key, () -> "A key in '" + collection.name() + "' cannot be null.");
+        if (splitter instanceof Scalar scalar) {
+            return collection.keyOf(scalar.toPart().apply(key));
+        }
+        List<Object> parts = new ArrayList<>();
+        splitter.split(key, parts);
+        return collection.keyOf(parts);
+    }
+
+    /** Undoes {@link #store}. */
+    @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
+    K in(CollectionKey collection, Key stored) {
+        try {
+            Object entry = collection.entryOf(stored);
+            Iterator<?> parts = (entry instanceof List<?> tuple ? tuple : List.of(entry)).iterator();
+            Object key = splitter.join(parts);
+            if (parts.hasNext()) {
+                throw new IllegalArgumentException("It has too many parts.");
+            }
+            return (K) key;
+        } catch (RuntimeException e) {
+            throw new MappingException("The key " + CollectionKey.describe(stored) + " is no " + type.getSimpleName() + ": " + e, e);
+        }
+    }
+
+    private static Splitter splitterOf(Class<?> type, List<Class<?>> enclosing) {
+        Splitter scalar = SCALARS.get(MethodType.methodType(type).wrap().returnType());
+        if (scalar != null) {
+            return scalar;
+        }
+        if (type.isEnum()) {
+            Map<String, Object> byName = new HashMap<>();
+            Stream.of(type.getEnumConstants()).forEach(constant -> byName.put(((Enum<?>) constant).name(), constant));
+            return text(key -> ((Enum<?>) key).name(), name -> Objects.requireNonNull(byName.get(name), "This version lacks that constant."));
+        }
+        Shape shape = enclosing.contains(type) ? null : Shape.of(type);
+        if (shape == null || shape.properties().isEmpty()) {
+            throw unsupported(type);
+        }
+        List<Class<?>> path = Stream.concat(enclosing.stream(), Stream.<Class<?>>of(type)).toList();
+        List<Splitter> components = new ArrayList<>();
+        for (Shape.Property property : shape.properties()) {
+            if (!(property.type() instanceof Class<?> plain)) {
+                throw unsupported(property.type());
+            }
+            components.add(splitterOf(plain, path));
+        }
+        return new Tuple(shape, components);
+    }
+
+    private static MappingException unsupported(Type type) {
+        return new MappingException(type.getTypeName() + " cannot be a key, or a part of one. Use String, Long, Integer, UUID, "
+                + "an enum, LocalDate, LocalTime, LocalDateTime, YearMonth, Instant, or a record of those.");
+    }
+
+    private static Scalar text(Function<Object, String> format, Function<String, Object> parse) {
+        return new Scalar(KeyType.STRING, format::apply, part -> parse.apply((String) part));
+    }
+
+    /** Text with a sign or a fifth digit in its year would sort out of order. */
+    private static String dated(String text) {
+        if (text.indexOf('-') != "yyyy".length()) {
+            throw new IllegalArgumentException("The year of a key must be from 0 to 9999, unlike that of " + text
+                    + ". For a scan without a bound, pass null.");
+        }
+        return text;
+    }
+
+    private interface Splitter {
+        void split(Object key, List<Object> parts);
+
+        Object join(Iterator<?> parts);
+    }
+
+    private record Scalar(KeyType stored, Function<Object, Object> toPart, Function<Object, Object> fromPart) implements Splitter {
+        @Override
+        public void split(Object key, List<Object> parts) {
+            parts.add(toPart.apply(key));
+        }
+
+        @Override
+        public Object join(Iterator<?> parts) {
+            if (!parts.hasNext()) {
+                throw new IllegalArgumentException("It has too few parts.");
+            }
+            return fromPart.apply(parts.next());
+        }
+    }
+
+    private record Tuple(Shape shape, List<Splitter> components) implements Splitter {
+        @Override
+        public void split(Object key, List<Object> parts) {
+            for (int i = 0; i < components.size(); i++) {
+                Shape.Property property = shape.properties().get(i);
+                Object component = Objects.requireNonNull(property.in(key), () -> "The " + property.name() + " of the key " + key + " cannot be null.");
+                components.get(i).split(component, parts);
+            }
+        }
+
+        @Override
+        public Object join(Iterator<?> parts) {
+            return shape.build(components.stream().map(component -> component.join(parts)).toArray());
+        }
     }
 }

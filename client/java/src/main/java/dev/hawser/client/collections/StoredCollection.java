@@ -86,6 +86,9 @@ abstract class StoredCollection implements SharedCollection {
         return count;
     }
 
+    /** Throws if the keys that the collection holds are not of its class. */
+    void checkKeys(ShareCopy copy) {}
+
     /** Keys of each type are stored apart, so a map or set that is opened with the wrong type would look empty. */
     private void checkKeyType(ShareCopy copy) {
         if (keyTypeChecked) {
@@ -93,6 +96,7 @@ abstract class StoredCollection implements SharedCollection {
         }
         List<CollectionKind> others = keys.kind().withOtherKeys();
         if (others.isEmpty() || copy.contents().mayHoldAny(keys.range())) {
+            checkKeys(copy);
             keyTypeChecked = true;
             return;
         }

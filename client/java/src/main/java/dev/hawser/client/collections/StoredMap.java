@@ -1,5 +1,6 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.ChangeSet;
 import dev.hawser.EntryChange;
 import dev.hawser.Index;
@@ -38,7 +39,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public @Nullable V get(ReadContext context, K key) {
-        return mapper.get(reader(context), keys.keyOf(key));
+        return mapper.get(reader(context), store(key));
     }
 
     @Override
@@ -52,37 +53,37 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public boolean containsKey(ReadContext context, K key) {
-        return reader(context).get(keys.keyOf(key)) != null;
+        return reader(context).get(store(key)) != null;
     }
 
     @Override
     public void put(Transaction tx, K key, V value) {
-        mapper.put(writer(tx), keys.keyOf(key), value);
+        mapper.put(writer(tx), store(key), value);
     }
 
     @Override
     public void overwrite(Transaction tx, K key, V value) {
-        mapper.overwrite(writer(tx), keys.keyOf(key), value);
+        mapper.overwrite(writer(tx), store(key), value);
     }
 
     @Override
     public void delete(Transaction tx, K key) {
-        writer(tx).write(new Change.Delete(keys.keyOf(key)));
+        writer(tx).write(new Change.Delete(store(key)));
     }
 
     @Override
     public void update(Transaction tx, K key, Update update) {
-        mapper.update(writer(tx), keys.keyOf(key), update);
+        mapper.update(writer(tx), store(key), update);
     }
 
     @Override
     public <T> boolean moveTo(Transaction tx, K key, SharedMap<T, V> target, T targetKey) {
         StoredMap<T, V> other = (StoredMap<T, V>) target;
-        byte[] object = reader(tx).get(keys.keyOf(key));
+        byte[] object = reader(tx).get(store(key));
         if (object == null) {
             return false;
         }
-        Change.Put arrival = new Change.Put(other.keys.keyOf(targetKey), object);
+        Change.Put arrival = new Change.Put(other.store(targetKey), object);
         ShareWriter destination = other.writer(tx);
         delete(tx, key);
         destination.write(arrival);
@@ -95,8 +96,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
             throw new IllegalArgumentException("A scan's limit cannot be negative, as " + limit + " is.");
         }
         ShareReader reader = reader(context);
-        Key start = from == null ? keys.prefix() : keys.keyOf(from);
-        Key end = to == null ? keys.range().to() : keys.keyOf(to);
+        Key start = from == null ? keys.prefix() : store(from);
+        Key end = to == null ? keys.range().to() : store(to);
         Map<K, V> entries = new LinkedHashMap<>();
         if (limit > 0 && start.compareTo(end) < 0) {
             reader.scan(new KeyRange(start, end), (key, object) -> {
@@ -124,7 +125,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public Ref<V> ref(K key) {
-        return new StoredRef<>(share(), keys.keyOf(key), mapper.type());
+        return new StoredRef<>(share(), store(key), mapper.type());
     }
 
     @Override
@@ -149,12 +150,12 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public @Nullable String version(ReadContext context, K key) {
-        return ObjectVersions.of(reader(context).get(keys.keyOf(key)));
+        return ObjectVersions.of(reader(context).get(store(key)));
     }
 
     @Override
     public void onlyIfVersion(Transaction tx, K key, @Nullable String version) {
-        ObjectVersions.require(writer(tx), keys.keyOf(key), version);
+        ObjectVersions.require(writer(tx), store(key), version);
     }
 
     private @Nullable V decodeIfPresent(Key stored, byte @Nullable [] object) {
@@ -163,6 +164,15 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     V valueAt(Key stored, byte[] object) {
         return mapper.decode(share(), stored, object);
+    }
+
+    @Override
+    void checkKeys(ShareCopy copy) {
+        keyClass.check(keys, copy);
+    }
+
+    private Key store(K key) {
+        return keyClass.store(keys, key);
     }
 
     K keyAt(Key stored) {

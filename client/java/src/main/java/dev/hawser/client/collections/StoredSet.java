@@ -1,5 +1,6 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedSet;
@@ -20,17 +21,17 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
 
     @Override
     public boolean contains(ReadContext context, E element) {
-        return reader(context).get(keys.keyOf(element)) != null;
+        return reader(context).get(elementClass.store(keys, element)) != null;
     }
 
     @Override
     public void add(Transaction tx, E element) {
-        writer(tx).write(new Change.Put(keys.keyOf(element), Fields.NONE));
+        writer(tx).write(new Change.Put(elementClass.store(keys, element), Fields.NONE));
     }
 
     @Override
     public void remove(Transaction tx, E element) {
-        writer(tx).write(new Change.Delete(keys.keyOf(element)));
+        writer(tx).write(new Change.Delete(elementClass.store(keys, element)));
     }
 
     @Override
@@ -46,5 +47,10 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
     @Override
     public List<E> changedElements(ChangeSet changes) {
         return changed(changes).stream().map(key -> elementClass.in(keys, key)).toList();
+    }
+
+    @Override
+    void checkKeys(ShareCopy copy) {
+        elementClass.check(keys, copy);
     }
 }

@@ -1,9 +1,12 @@
 package dev.hawser.client.mapping;
 
+import java.lang.reflect.Modifier;
+import java.util.stream.Stream;
 import dev.hawser.MappingException;
 import dev.hawser.Ref;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +19,8 @@ final class Codecs {
     private static final List<Class<?>> GENERIC_TYPES =
             List.of(List.class, Set.class, Map.class, Optional.class, Ref.class);
 
-    /** The records met so far, so that one which holds its own type ends the recursion. */
-    private final Map<Class<?>, RecordCodec> records = new HashMap<>();
+    /** The records and sealed types met so far, so that one which holds its own type ends the recursion. */
+    private final Map<Class<?>, FieldsCodec> records = new HashMap<>();
 
     private Codecs() {}
 
@@ -32,6 +35,10 @@ final class Codecs {
         if (type instanceof ParameterizedType generic) {
             return buildGeneric(generic, place);
         }
+        // Kotlin declares its lists and maps so.
+        if (type instanceof WildcardType wildcard && wildcard.getUpperBounds()[0] != Object.class) {
+            return build(wildcard.getUpperBounds()[0], place);
+        }
         throw unsupported(type, place, "Name a concrete type, without wildcards or type variables.");
     }
 
@@ -45,12 +52,36 @@ final class Codecs {
         }
         Shape shape = Shape.of(type);
         if (shape != null) {
-            RecordCodec codec = new RecordCodec(type, shape);
+            RecordCodec codec = new RecordCodec(shape);
             records.put(type, codec);
             codec.mapComponents(this::build);
             return codec;
         }
+        if (isChoice(type)) {
+            SealedCodec codec = new SealedCodec(type);
+            records.put(type, codec);
+            leavesOf(type).distinct().forEach(leaf -> codec.permit(leaf, buildLeaf(leaf, type)));
+            return codec;
+        }
         throw unsupported(type, place, adviceFor(type));
+    }
+
+    private RecordCodec buildLeaf(Class<?> leaf, Class<?> sealed) {
+        Shape shape = Shape.of(leaf);
+        if (shape == null) {
+            throw unsupported(leaf, "a choice of " + sealed.getSimpleName(), "Make it a record.");
+        }
+        RecordCodec codec = new RecordCodec(shape);
+        codec.mapComponents(this::build);
+        return codec;
+    }
+
+    private static Stream<Class<?>> leavesOf(Class<?> type) {
+        return isChoice(type) ? Stream.of(type.getPermittedSubclasses()).flatMap(Codecs::leavesOf) : Stream.of(type);
+    }
+
+    private static boolean isChoice(Class<?> type) {
+        return type.isSealed() && !type.isEnum() && Modifier.isAbstract(type.getModifiers());
     }
 
     private Codec buildGeneric(ParameterizedType type, String place) {
@@ -88,11 +119,14 @@ final class Codecs {
         if (java.util.Date.class.isAssignableFrom(type)) {
             return "Use Instant, or another type of java.time.";
         }
-        if (type.isRecord()) {
-            return "Use a record without type parameters.";
+        if (type.getTypeParameters().length > 0) {
+            return "Use a type without type parameters.";
+        }
+        if (Shape.isKotlin(type)) {
+            return "Use a data class, an enum class, or a sealed type compiled for JVM target 17 or later.";
         }
         if (type.isInterface()) {
-            return "Use a record. For a choice of types, give it one nullable component for each.";
+            return "Use a record. For a choice of records, make the interface sealed.";
         }
         return "Use a record, an enum or one of the types that the documentation of Share lists.";
     }

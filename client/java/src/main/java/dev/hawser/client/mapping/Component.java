@@ -21,14 +21,14 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
         return property.name();
     }
 
-    /** Returns whether the encoded value is stored by leaving the field out. */
+    /** Returns whether the encoded value is stored by leaving the field out. If that would give a default, null is stored. */
     boolean omits(byte[] value) {
         return codec.omitsNull() && !property.hasDefault() && Tag.NULL.marks(Slice.of(value));
     }
 
     /** Returns whether every object that this version writes has the field. */
     boolean isAlwaysStored() {
-        return !omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive());
+        return !property.nullable() && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
     }
 
     /** Returns the constructor's argument for an object that lacks the field. */

@@ -214,7 +214,7 @@ public final class ObjectMapper<T> {
         ByteWriter patch = withoutPlainValue();
         FieldCursor storedFields = new FieldCursor(edited);
         for (Component component : record.components()) {
-            Object fresh = record.valueOf(component, value);
+            Object fresh = component.property().in(value);
             byte[] alone = component.codec().encodeNullable(fresh);
             Slice old = storedFields.advanceTo(component.storedName());
             byte[] field = old == null || component.codec() instanceof ScalarCodec

@@ -16,13 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores a record's components by name, in the order of the names' bytes, so that versions can differ in them. */
 final class RecordCodec implements FieldsCodec {
-    private final Class<?> type;
     private final Shape shape;
     private final List<Component> components = new ArrayList<>();
 
     /** Makes a codec that {@link #mapComponents} must complete. They are two steps because a record may hold its own type. */
-    RecordCodec(Class<?> type, Shape shape) {
-        this.type = type;
+    RecordCodec(Shape shape) {
         this.shape = shape;
     }
 
@@ -46,7 +44,7 @@ final class RecordCodec implements FieldsCodec {
 
     @Override
     public RecordCodec recordFor(Object value) {
-        var unused = type.cast(value);
+        var unused = shape.type().cast(value);
         return this;
     }
 
@@ -66,7 +64,7 @@ final class RecordCodec implements FieldsCodec {
         for (Component component : components) {
             cursor.copyUntil(component.storedName(), out);
             byte[] value =
-                    component.codec().encodeOver(valueOf(component, record), cursor.advanceTo(component.storedName()));
+                    component.codec().encodeOver(component.property().in(record), cursor.advanceTo(component.storedName()));
             if (!component.omits(value)) {
                 out.writeBytes(component.storedName()).writeBytes(value);
             }
@@ -87,8 +85,10 @@ final class RecordCodec implements FieldsCodec {
                 hides = hides || (value != null && component.codec().hides(value));
             }
         }
-        Object record = construct(arguments);
+        Object record = shape.build(arguments);
+        if (!shape.isSingleton()) {
         Origins.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : null);
+        }
         return record;
     }
 
@@ -133,17 +133,6 @@ final class RecordCodec implements FieldsCodec {
         }
     }
 
-    @Nullable
-    Object valueOf(Component component, Object record) {
-        try {
-            return (Object) component.property().accessor().invokeExact(record);
-        } catch (RuntimeException | Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new MappingException("The accessor of " + describe(component.name()) + " threw " + e, e);
-        }
-    }
-
     private @Nullable Object decode(Component component, Slice value) {
         try {
             return component.codec().decodeNullable(value);
@@ -155,20 +144,7 @@ final class RecordCodec implements FieldsCodec {
         }
     }
 
-    private Object construct(@Nullable Object[] arguments) {
-        try {
-            return shape.builder().build(arguments);
-        } catch (Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new MappingException(
-                    "The constructor of " + type.getName() + " rejected the stored values with " + e
-                            + ". If a field is new, give it a default.",
-                    e);
-        }
-    }
-
     private String describe(String component) {
-        return type.getSimpleName() + "." + component;
+        return shape.type().getSimpleName() + "." + component;
     }
 }

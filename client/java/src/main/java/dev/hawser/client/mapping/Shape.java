@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The properties of a class and the way to build one, whichever language declared it.
  *
  * @param properties in the order of the constructor's parameters
+ * @param isSingleton whether the builder always gives the same instance
  */
-record Shape(List<Property> properties, Builder builder) {
+public record Shape(Class<?> type, List<Property> properties, Builder builder, boolean isSingleton) {
     /** Stands among a builder's arguments for a property that is to get its default. */
     static final Object DEFAULT = new Object();
 
@@ -28,15 +29,47 @@ record Shape(List<Property> properties, Builder builder) {
      * @param nullable whether its declaration says that it may be null or empty
      * @param hasDefault whether the builder takes {@link #DEFAULT} for it
      */
-    record Property(String name, Type type, MethodHandle accessor, boolean nullable, boolean hasDefault) {}
+    public record Property(String name, Type type, MethodHandle accessor, boolean nullable, boolean hasDefault) {
+        /** Returns the property's value in an instance. */
+        public @Nullable Object in(Object instance) {
+            try {
+                return (Object) accessor.invokeExact(instance);
+            } catch (RuntimeException | Error e) {
+                throw e;
+            } catch (Throwable e) {
+                throw new MappingException("The accessor of " + instance.getClass().getSimpleName() + "." + name + " threw " + e, e);
+            }
+        }
+    }
 
-    interface Builder {
+    public interface Builder {
         Object build(@Nullable Object[] arguments) throws Throwable;
     }
 
-    /** Returns the shape of a record, or null for any other class. */
-    static @Nullable Shape of(Class<?> type) {
+    /** Builds an instance from stored values, in the order of the properties. */
+    public Object build(@Nullable Object[] arguments) {
         try {
+            return builder.build(arguments);
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new MappingException(
+                    "The constructor of " + type.getName() + " rejected the stored values with " + e
+                            + ". If a field is new, give it a default.",
+                    e);
+        }
+    }
+
+    /** Returns the shape of a record, or of a Kotlin data class or object. Any other class has none. */
+    public static @Nullable Shape of(Class<?> type) {
+        try {
+            if (isKotlin(type) && !type.isEnum() && (hasKotlinReflection() || !type.isRecord())) {
+                if (!hasKotlinReflection()) {
+                    throw new MappingException("To share the Kotlin class " + type.getName()
+                            + ", add org.jetbrains.kotlin:kotlin-reflect to the application's dependencies.");
+                }
+                return KotlinShapes.of(type);
+            }
             return type.isRecord() ? ofRecord(type) : null;
         } catch (ReflectiveOperationException e) {
             throw new MappingException(
@@ -44,6 +77,20 @@ record Shape(List<Property> properties, Builder builder) {
                             + " to dev.hawser;' to the module-info.java of "
                             + type.getModule().getName() + ".",
                     e);
+        }
+    }
+
+    /** Goes by the annotation's name, since Kotlin's classes may not be there to load. */
+    static boolean isKotlin(Class<?> type) {
+        return Stream.of(type.getAnnotations()).anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
+    }
+
+    private static boolean hasKotlinReflection() {
+        try {
+            Class.forName("kotlin.reflect.full.KClasses");
+            return true;
+        } catch (ClassNotFoundException absent) {
+            return false;
         }
     }
 
@@ -73,8 +120,7 @@ record Shape(List<Property> properties, Builder builder) {
                     component.getName(), component.getGenericType(), accessor, isNullable(component), false));
             parameters.add(component.getType());
         }
-        return new Shape(
-                properties, calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))));
+        return new Shape(type, properties, calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))), false);
     }
 
     private static boolean isNullable(RecordComponent component) {

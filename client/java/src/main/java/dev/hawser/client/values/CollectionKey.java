@@ -1,5 +1,6 @@
 package dev.hawser.client.values;
 
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -116,10 +117,11 @@ public final class CollectionKey {
         if (rest.length() == 0 || !entries().contains(key)) {
             return "";
         }
-        boolean cutShort = kind.keyType() == KeyType.UUID && rest.length() < 2 * Long.BYTES;
-        return kind == CollectionKind.QUEUE || cutShort
-                ? HexFormat.of().formatHex(Values.copy(rest))
-                : entryOf(key).toString();
+        try {
+            return kind == CollectionKind.QUEUE ? HexFormat.of().formatHex(Values.copy(rest)) : entryOf(key).toString();
+        } catch (MalformedException cutShort) {
+            return HexFormat.of().formatHex(Values.copy(rest));
+        }
     }
 
     private Key entryPrefix() {

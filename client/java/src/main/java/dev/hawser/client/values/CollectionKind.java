@@ -14,7 +14,9 @@ public enum CollectionKind {
     UUID_SET(KeyType.UUID),
     COUNTER(KeyType.STRING),
     QUEUE(KeyType.STRING),
-    LIST(KeyType.STRING);
+    LIST(KeyType.STRING),
+    TUPLE_MAP(KeyType.TUPLE),
+    TUPLE_SET(KeyType.TUPLE);
 
     private static final CollectionKind[] ALL = values();
 
@@ -25,11 +27,11 @@ public enum CollectionKind {
     }
 
     public static CollectionKind mapOf(KeyType keyType) {
-        return ALL[STRING_MAP.ordinal() + keyType.ordinal()];
+        return keyType == KeyType.TUPLE ? TUPLE_MAP : ALL[STRING_MAP.ordinal() + keyType.ordinal()];
     }
 
     public static CollectionKind setOf(KeyType keyType) {
-        return ALL[STRING_SET.ordinal() + keyType.ordinal()];
+        return keyType == KeyType.TUPLE ? TUPLE_SET : ALL[STRING_SET.ordinal() + keyType.ordinal()];
     }
 
     static @Nullable CollectionKind withCode(int code) {

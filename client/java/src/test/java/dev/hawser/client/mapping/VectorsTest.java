@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -89,7 +90,7 @@ class VectorsTest {
             String kindName = vector.get("kind").asText().replaceAll("[A-Z]", "_$0");
             CollectionKind kind = CollectionKind.valueOf(kindName.toUpperCase(Locale.ROOT));
             CollectionKey collection = CollectionKey.of(vector.get("collection").asText(), kind);
-            Object key = kind.keyType().parse(vector.get("key").asText());
+            Object key = vector.get("key").isArray() ? tupleOf(vector.get("key")) : kind.keyType().parse(vector.get("key").asText());
             Key stored = collection.keyOf(key);
 
             assertThat(HEX.formatHex(stored.bytes()))
@@ -99,6 +100,18 @@ class VectorsTest {
             lastByCollection.put(collection.name(), stored);
         }
         assertThat(lastByCollection).hasSize(CollectionKind.values().length);
+    }
+
+    private static List<Object> tupleOf(JsonNode parts) {
+        List<Object> tuple = new ArrayList<>();
+        for (JsonNode part : parts) {
+            if (part.isObject()) {
+                tuple.add(UUID.fromString(part.get("uuid").asText()));
+            } else {
+                tuple.add(part.isNumber() ? part.asLong() : part.asText());
+            }
+        }
+        return tuple;
     }
 
     private static <T> void assertObject(JsonNode vector, Class<T> type, T value) {

@@ -1,5 +1,6 @@
 package dev.hawser.testkit.guide;
 
+import dev.hawser.SharedQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
@@ -45,6 +46,34 @@ class ObjectsTest {
         Call call = new Call("Ada", Instant.EPOCH, List.of("north"), Optional.of(BigDecimal.TEN));
         hawser.run(tx -> calls.put(tx, "1", call));
         assertThat(calls.get(hawser.snapshot(), "1")).isEqualTo(call);
+    }
+
+sealed interface Job {
+    record Lift(String container) implements Job {}
+
+    record Pause(int minutes) implements Job {}
+
+    record Unknown() implements Job {}
+}
+
+    @Test
+    void aSealedInterfaceComesBackAsItsRecord() throws Exception {
+SharedQueue<Job> jobs = share.queue("jobs", Job.class);
+hawser.run(tx -> jobs.append(tx, new Job.Lift("MSKU1")));
+
+        assertThat(jobs.peek(hawser.snapshot())).isEqualTo(new Job.Lift("MSKU1"));
+    }
+
+    @Test
+    void aRecordIsAKey() throws Exception {
+record Slot(String block, int row, int tier) {}
+
+SharedMap<Slot, String> slots = share.map("slots", Slot.class, String.class);
+hawser.run(tx -> slots.put(tx, new Slot("A", 12, 3), "MSKU1"));
+
+Map<Slot, String> row12 = slots.scan(hawser.snapshot(), new Slot("A", 12, 0), new Slot("A", 13, 0), 100);
+
+        assertThat(row12).containsOnlyKeys(new Slot("A", 12, 3));
     }
 
     @Test

@@ -1,0 +1,115 @@
+import { MappingError } from '../errors.js';
+import { type Key, keyOfBytes, type KeyRange } from '../kernel/keys.js';
+import { diff, get, type Tree } from '../kernel/tree.js';
+import { describeKey } from '../values/collection-keys.js';
+import { decodeAt } from '../values/objects.js';
+import { encodeValue, isNull } from '../values/values.js';
+import type { ShareReader } from '../view/share-copy.js';
+import type { ReadContext } from '../view/snapshot.js';
+
+/** What an index needs of its map. */
+interface Source<K> {
+  readonly share: string;
+  readonly range: KeyRange;
+  reader(context: ReadContext): ShareReader;
+  keyAt(stored: Key): K;
+}
+
+/**
+ * Finds a map's entries by an attribute of their values. Attributes are compared by content, so an array serves for
+ * several fields.
+ *
+ * It describes one version of its share at a time, and moves to the one that it is asked about by the difference between
+ * the two. So it costs nothing while unused, and agrees with any snapshot and with a transaction's own writes.
+ */
+export class Index<A, K, V> {
+  readonly #source: Source<K>;
+  readonly #attributeOf: (value: V) => A | null | undefined;
+  readonly #keysByAttribute = new Map<string, Set<Key>>();
+  readonly #attributeByKey = new Map<Key, string>();
+  readonly #leftOut = new Map<Key, MappingError>();
+  #indexed: Tree;
+
+  /** @internal */
+  constructor(source: Source<K>, attributeOf: (value: V) => A | null | undefined) {
+    this.#source = source;
+    this.#attributeOf = attributeOf;
+  }
+
+  /** Returns all entries with the attribute, in key order. This reads the whole map, since any entry could become a match. */
+  find(context: ReadContext, attribute: A): Map<K, V> {
+    const reader = this.#moveTo(context);
+    reader.dependOn(this.#source.range);
+    return new Map(
+      this.#keysWith(attribute)
+        .sort()
+        .map((key) => this.#entry(reader, key)),
+    );
+  }
+
+  /** Returns the first key and value with the attribute. A hit reads only that entry, and a miss reads the whole map. */
+  findAny(context: ReadContext, attribute: A): [K, V] | undefined {
+    const reader = this.#moveTo(context);
+    const keys = this.#keysWith(attribute);
+    if (keys.length > 0)
+      return this.#entry(
+        reader,
+        keys.reduce((a, b) => (a < b ? a : b)),
+      );
+    reader.dependOn(this.#source.range);
+    return undefined;
+  }
+
+  /** Returns the entries that are left out because they cannot be read, or because the index's function threw. */
+  unreadable(context: ReadContext): Map<K, MappingError> {
+    this.#moveTo(context).dependOn(this.#source.range);
+    return new Map([...this.#leftOut.keys()].sort().map((key) => [this.#source.keyAt(key), this.#leftOut.get(key)!]));
+  }
+
+  #keysWith(attribute: A): Key[] {
+    return [...(this.#keysByAttribute.get(contentOf(attribute)) ?? [])];
+  }
+
+  #entry(reader: ShareReader, key: Key): [K, V] {
+    return [this.#source.keyAt(key), decodeAt(this.#source.share, key, reader.get(key)!)];
+  }
+
+  #moveTo(context: ReadContext): ShareReader {
+    const reader = this.#source.reader(context);
+    const wasWhole = this.#leftOut.size === 0;
+    for (const key of diff(this.#indexed, reader.tree, this.#source.range)) {
+      this.#remove(key);
+      const object = get(reader.tree, key);
+      if (object) this.#add(key, object);
+    }
+    this.#indexed = reader.tree;
+    const [failure] = this.#leftOut.values();
+    if (wasWhole && failure) console.warn(`A Hawser index leaves out what it cannot read. ${failure.message}`);
+    return reader;
+  }
+
+  #add(key: Key, object: Uint8Array): void {
+    const { share } = this.#source;
+    try {
+      const attribute = this.#attributeOf(decodeAt(share, key, object));
+      if (isNull(attribute)) return;
+      const content = contentOf(attribute);
+      this.#attributeByKey.set(key, content);
+      this.#keysByAttribute.set(content, (this.#keysByAttribute.get(content) ?? new Set()).add(key));
+    } catch (cause) {
+      this.#leftOut.set(key, cause instanceof MappingError ? cause : new MappingError(share, describeKey(key), cause));
+    }
+  }
+
+  #remove(key: Key): void {
+    this.#leftOut.delete(key);
+    const content = this.#attributeByKey.get(key);
+    if (content === undefined) return;
+    this.#attributeByKey.delete(key);
+    const keys = this.#keysByAttribute.get(content)!;
+    keys.delete(key);
+    if (keys.size === 0) this.#keysByAttribute.delete(content);
+  }
+}
+
+const contentOf = (attribute: unknown): string => keyOfBytes(encodeValue(attribute));

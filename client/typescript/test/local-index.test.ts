@@ -1,0 +1,72 @@
+import { expect, onTestFinished, test, vi } from 'vitest';
+import type { ReadContext, Snapshot, Transaction } from '../src/index.js';
+import { useCluster } from './support/cluster.js';
+
+const cluster = useCluster('plain');
+
+interface Box {
+  owner?: string;
+  size: { feet: number };
+}
+
+async function start(name: string) {
+  const hawser = await cluster.connect();
+  return { hawser, boxes: (await hawser.create(name)).map<Box>('boxes', 'integer') };
+}
+
+test('an index agrees with a scan, in any earlier snapshot and amid the writes of a transaction', async () => {
+  const { hawser, boxes } = await start('random');
+  const index = boxes.index(({ owner, size }) => (owner ? [owner, size.feet] : undefined));
+  let seed = 1;
+  const random = (bound: number) => (seed = (seed * 48271) % 0x7fffffff) % bound;
+  let matches = 0;
+  const compare = (context: ReadContext) => {
+    const [owner, feet] = [['a', 'b'][random(2)]!, random(2)];
+    const scanned = [...boxes.scan(context)].filter(([, box]) => box.owner === owner && box.size.feet === feet);
+    expect([...index.find(context, [owner, feet])]).toEqual(scanned);
+    expect(index.findAny(context, [owner, feet])).toEqual(scanned[0]);
+    matches += scanned.length;
+  };
+
+  const snapshots: Snapshot[] = [];
+  for (let round = 0; round < 100; round++) {
+    await hawser.transact((tx) => {
+      boxes.overwrite(tx, random(30), { owner: ['a', 'b'][random(3)], size: { feet: random(2) } });
+      if (random(3) === 0) boxes.delete(tx, random(30));
+      compare(tx);
+    });
+    snapshots.push(hawser.snapshot());
+    compare(snapshots[random(snapshots.length)]!);
+  }
+  expect(matches).toBeGreaterThan(200);
+});
+
+test('a miss conflicts with a rival that adds a match, and a hit does not', async () => {
+  const { hawser, boxes } = await start('phantoms');
+  const byOwner = boxes.index((box) => box.owner);
+  const claim = (key: number, owner: string) => (tx: Transaction) => {
+    if (!byOwner.findAny(tx, owner)) boxes.put(tx, key, { owner, size: { feet: 20 } });
+  };
+
+  await Promise.all([1, 2, 3].map((key) => hawser.transact(claim(key, 'a'))));
+  expect(boxes.size(hawser.snapshot())).toBe(1);
+
+  const [, hit] = await Promise.all([hawser.transact(claim(4, 'b')), hawser.tryTransact(claim(5, 'a'))]);
+  expect(hit).toMatchObject({ status: 'committed', runs: 1 });
+});
+
+test('an entry for which the function throws is left out and named, until it is repaired', async () => {
+  const warn = vi.spyOn(console, 'warn').mockImplementation(() => {});
+  onTestFinished(() => warn.mockRestore());
+  const { hawser, boxes } = await start('unreadable');
+  const bySize = boxes.index((box) => box.size.feet);
+  await hawser.transact((tx) => (boxes.put(tx, 1, {} as Box), boxes.put(tx, 2, { size: { feet: 40 } })));
+
+  expect([...bySize.find(hawser.snapshot(), 40).keys()]).toEqual([2]);
+  expect(bySize.unreadable(hawser.snapshot()).get(1)?.message).toMatch(/unreadable:boxes\/1.*feet/);
+  expect(warn).toHaveBeenCalledOnce();
+
+  await hawser.transact((tx) => boxes.put(tx, 1, { size: { feet: 40 } }));
+  expect([...bySize.find(hawser.snapshot(), 40).keys()]).toEqual([1, 2]);
+  expect(bySize.unreadable(hawser.snapshot()).size).toBe(0);
+});

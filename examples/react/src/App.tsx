@@ -1,0 +1,53 @@
+import type { Share, Transaction } from '@hawser/client';
+import { HawserProvider, useConnectionState, useHawser, useLiveQuery, useShare } from '@hawser/client/react';
+import { useMemo, useState } from 'react';
+
+export function App({ addresses }: { addresses: string }) {
+  return (
+    <HawserProvider
+      addresses={addresses}
+      fallback={<p>Connecting…</p>}
+      renderError={(error, retry) => <button onClick={retry}>{error.message} Try again</button>}
+    >
+      <Gate name="gate/north" />
+    </HawserProvider>
+  );
+}
+
+function Gate({ name }: { name: string }) {
+  const share = useShare(name, { create: true });
+  return share ? <Trucks share={share} /> : <p>Opening {name}…</p>;
+}
+
+function Trucks({ share }: { share: Share }) {
+  const hawser = useHawser();
+  const trucks = useMemo(() => share.list<{ plate: string }>('trucks'), [share]);
+  const waiting = useLiveQuery(hawser, (now) => [...trucks.entries(now)], [trucks]);
+  const state = useConnectionState(hawser);
+  const [plate, setPlate] = useState('');
+  const [problem, setProblem] = useState('');
+
+  const run = (body: (tx: Transaction) => void) =>
+    hawser.transact(body).then(
+      () => setProblem(''),
+      (error: Error) => setProblem(error.message),
+    );
+
+  return (
+    <main>
+      <h1>Trucks at the gate ({state})</h1>
+      <input aria-label="Plate" value={plate} onChange={(event) => setPlate(event.target.value)} />
+      <button disabled={!plate} onClick={() => run((tx) => trucks.append(tx, plate, { plate }))}>
+        Arrive
+      </button>
+      <p role="alert">{problem}</p>
+      <ul>
+        {waiting?.map(([id, truck]) => (
+          <li key={id}>
+            {truck.plate} <button onClick={() => run((tx) => trucks.remove(tx, id))}>Let in</button>
+          </li>
+        ))}
+      </ul>
+    </main>
+  );
+}

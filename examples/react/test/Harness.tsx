@@ -1,0 +1,32 @@
+import type { Hawser } from '@hawser/client';
+import { HawserProvider, useHawser, useLiveQuery, useShare } from '@hawser/client/react';
+import { StrictMode } from 'react';
+import { createRoot } from 'react-dom/client';
+
+// Runs in the page, where a test can mount, change and unmount a provider, which the example itself never does.
+const root = createRoot(document.body.appendChild(document.createElement('output')));
+let connection: Hawser | undefined;
+
+export const openShares = () => connection?.snapshot().shares;
+
+export function render(addresses: string | undefined, shares: string[] = []): void {
+  const offerRetry = (_: Error, retry: () => void) => <button onClick={retry}>Retry</button>;
+  root.render(
+    <StrictMode>
+      {addresses && (
+        <HawserProvider addresses={[addresses]} token={() => ''} deadlineMs={5000} renderError={offerRetry}>
+          {shares.map((name, place) => (
+            <Count key={place} name={name} />
+          ))}
+        </HawserProvider>
+      )}
+    </StrictMode>,
+  );
+}
+
+function Count({ name }: { name: string }) {
+  connection = useHawser();
+  const share = useShare(name, { create: true });
+  const count = useLiveQuery(connection, (now) => share?.counter('count').get(now), [share]);
+  return share && `${share.name}=${count};`;
+}

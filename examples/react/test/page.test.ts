@@ -1,0 +1,92 @@
+import { fileURLToPath } from 'node:url';
+import type { Browser, Page } from 'playwright-core';
+import { createServer, type ViteDevServer } from 'vite';
+import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
+import { launchBrowser } from '../../../verify/web/testing/browser.js';
+import { JavaProgram } from '../../../verify/web/testing/java.js';
+import { Proxy } from '../../../verify/web/testing/proxy.js';
+
+// The page is served as for development, where React's strict mode mounts everything twice.
+let cluster: JavaProgram;
+let addresses: string;
+let server: ViteDevServer;
+let browser: Browser;
+
+beforeAll(async () => {
+  cluster = new JavaProgram('ClusterFixture', ['plain']);
+  server = await createServer({ root: fileURLToPath(new URL('..', import.meta.url)), server: { port: 0 } });
+  [addresses, browser] = await Promise.all([cluster.read(/^= (.*)/), launchBrowser(), server.listen()]);
+});
+
+afterAll(() => Promise.all([browser?.close(), server?.close(), cluster.stop()]));
+
+async function visit(): Promise<Page> {
+  const page = await browser.newPage();
+  const errors: Error[] = [];
+  page.on('pageerror', (error) => errors.push(error));
+  onTestFinished(async () => {
+    await page.close();
+    expect(errors).toEqual([]);
+  });
+  await page.goto(`${server.resolvedUrls!.local[0]}?addresses=${addresses}`);
+  await page.getByText('(connected)').waitFor({ timeout: 60_000 });
+  return page;
+}
+
+/** Opens the page with Harness.tsx in it, whose provider reaches the cluster through a proxy. */
+async function visitHarness() {
+  const [page, proxy] = await Promise.all([visit(), Proxy.to(addresses)]);
+  onTestFinished(() => proxy.close());
+  const sockets = { opened: 0, closed: 0 };
+  page.on('websocket', (socket) => {
+    sockets.opened++;
+    socket.on('close', () => sockets.closed++);
+  });
+  const call = (name: string, ...args: unknown[]) =>
+    page.evaluate(`import('/test/Harness.tsx').then((harness) => harness.${name}(...${JSON.stringify(args)}))`);
+  return { page, proxy, sockets, call, shown: () => page.locator('output').innerText() };
+}
+
+test('what one page does, another shows', async () => {
+  const [ada, bo] = [await visit(), await visit()];
+
+  await ada.getByLabel('Plate').fill('EL 12345');
+  await ada.getByText('Arrive').click();
+  await expect.poll(() => bo.locator('li').allInnerTexts()).toEqual([expect.stringContaining('EL 12345')]);
+
+  await bo.getByText('Let in').click();
+  await expect.poll(() => ada.locator('li').count()).toBe(0);
+});
+
+test('a provider keeps one connection and only the shares in use, and leaves nothing when it unmounts', async () => {
+  const { proxy, sockets, call, shown } = await visitHarness();
+
+  await call('render', proxy.address, ['a', 'a', 'b']);
+  await expect.poll(shown).toBe('a=0;a=0;b=0;');
+  await expect.poll(() => sockets.opened - sockets.closed).toBe(1);
+  const openedAtFirst = sockets.opened;
+
+  await call('render', proxy.address, ['a', 'c']);
+  await expect.poll(shown).toBe('a=0;c=0;');
+  await expect.poll(() => call('openShares')).toEqual(['a', 'c']);
+  expect(sockets.opened).toBe(openedAtFirst);
+
+  await call('render', addresses, ['b']);
+  await expect.poll(shown).toBe('b=0;');
+  await expect.poll(() => [sockets.opened > openedAtFirst, sockets.opened - sockets.closed]).toEqual([true, 1]);
+
+  await call('render', null);
+  await expect.poll(() => sockets.opened - sockets.closed).toBe(0);
+});
+
+test('a provider that cannot connect says so, and can try again', async () => {
+  const { page, proxy, call, shown } = await visitHarness();
+  proxy.cut();
+
+  await call('render', proxy.address, ['a']);
+  await expect.poll(shown).toBe('Retry');
+  proxy.heal();
+  await page.getByText('Retry').click();
+
+  await expect.poll(shown).toBe('a=0;');
+});

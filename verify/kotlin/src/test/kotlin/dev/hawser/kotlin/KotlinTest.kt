@@ -1,0 +1,115 @@
+package dev.hawser.kotlin
+
+import dev.hawser.MappingException
+import dev.hawser.Update
+import dev.hawser.testkit.TestCluster
+import java.io.File
+import java.net.URLClassLoader
+import java.time.LocalDate
+import org.assertj.core.api.Assertions.assertThat
+import org.assertj.core.api.Assertions.assertThatThrownBy
+import org.junit.jupiter.api.AfterAll
+import org.junit.jupiter.api.Test
+import org.junit.jupiter.api.TestInstance
+
+data class Box(val number: String, val owner: String = "Harborline", val note: String? = "not inspected")
+
+private data class OldBox(val number: String)
+
+private sealed interface Job {
+    data class Lift(val boxes: List<Box>, var next: Map<String, Job> = emptyMap()) : Job
+
+    data object Pause : Job
+}
+
+private data class Weighed(val kg: Int, val tare: Int = kg / 10) {
+    init {
+        require(kg >= 0) { "a weight is negative" }
+    }
+}
+
+@JvmInline private value class Tonnes(val amount: Int)
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class KotlinTest {
+    private val cluster = TestCluster.start()
+    private val hawser = cluster.connect()
+    private val share = hawser.create("yard")
+
+    @AfterAll
+    fun stop() {
+        hawser.close()
+        cluster.close()
+    }
+
+    @Test
+    fun `a missing field gets its default, and a null stays null`() {
+        val boxes = share.map("boxes", Box::class.java)
+        hawser.run { tx -> boxes.put(tx, "A-1", Box("MSKU1")) }
+        hawser.run { tx -> boxes.put(tx, "A-1", boxes.require(tx, "A-1").copy(note = null)) }
+        hawser.run { tx -> share.map("boxes", OldBox::class.java).put(tx, "A-2", OldBox("MSKU2")) }
+
+        assertThat(boxes.values(hawser.snapshot())).containsExactly(Box("MSKU1", note = null), Box("MSKU2"))
+    }
+
+    @Test
+    fun `unknown fields travel with a data class`() {
+        val (newer, older) = share.map("moves", Box::class.java) to share.map("moves", OldBox::class.java)
+        hawser.run { tx -> newer.put(tx, "a", Box("MSKU1", "Acme")) }
+        hawser.run { tx -> older.put(tx, "b", older.require(tx, "a")) }
+
+        assertThat(newer.get(hawser.snapshot(), "b")).isEqualTo(Box("MSKU1", "Acme"))
+    }
+
+    @Test
+    fun `sealed types, objects and keys that are data classes come back equal`() {
+        data class Shift(val day: LocalDate, val crane: Int)
+        val jobs = share.map("jobs", Shift::class.java, Job::class.java)
+        val day = LocalDate.of(2027, 1, 5)
+        val lift = Job.Lift(listOf(Box("MSKU1")), mapOf("then" to Job.Pause))
+        val expected = mapOf(Shift(day, 1) to Job.Pause, Shift(day, 2) to lift)
+        hawser.run { tx -> expected.forEach { (shift, job) -> jobs.put(tx, shift, job) } }
+
+        assertThat(jobs.entries(hawser.snapshot())).isEqualTo(expected)
+    }
+
+    @Test
+    fun `a default may use another field, and a constructor that refuses is quoted`() {
+        data class Gross(val kg: Int)
+        val weights = share.map("weights", Int::class.java, Weighed::class.java)
+        hawser.run { tx -> share.map("weights", Int::class.java, Gross::class.java).put(tx, 1, Gross(500)) }
+        assertThat(weights.entries(hawser.snapshot())).isEqualTo(mapOf(1 to Weighed(500, 50)))
+
+        hawser.run { tx -> weights.update(tx, 1, Update.set("kg", -1)) }
+        assertThatThrownBy { weights.get(hawser.snapshot(), 1) }.hasMessageContainingAll("weights/1", "a weight is negative")
+    }
+
+    @Test
+    fun `what cannot be shared is explained`() {
+        class Plain(val number: String)
+        data class Load(val weight: Tonnes)
+
+        assertThatThrownBy { share.map("x", Plain::class.java) }.hasMessageContaining("Use a data class")
+        assertThatThrownBy { share.map("x", Load::class.java) }.hasMessageContainingAll("Load.weight", "value class")
+    }
+
+    @Test
+    fun `without kotlin-reflect the error says to add it`() {
+        val path = System.getProperty("java.class.path").split(File.pathSeparator).filter { "kotlin-reflect" !in it }
+        URLClassLoader(path.map { File(it).toURI().toURL() }.toTypedArray(), ClassLoader.getPlatformClassLoader()).use {
+            val mapperOf = it.loadClass("dev.hawser.client.mapping.ObjectMapper").getMethod("of", Class::class.java)
+            assertThatThrownBy { mapperOf.invoke(null, it.loadClass(Box::class.java.name)) }
+                .cause()
+                .hasToString("${MappingException::class.java.name}: To share the Kotlin class ${Box::class.java.name}, " +
+                    "add org.jetbrains.kotlin:kotlin-reflect to the application's dependencies.")
+        }
+    }
+
+    @Test
+    fun `every Kotlin sample in the documents is in this file`() {
+        val code = File("src/test/kotlin/dev/hawser/kotlin/KotlinTest.kt").readLines().map(String::trim)
+        val samples = Regex("`{3}kotlin\n(.*?)`{3}", RegexOption.DOT_MATCHES_ALL).findAll(File("../../docs/objects.md").readText())
+
+        assertThat(samples.flatMap { it.groupValues[1].lines() }.toList()).isNotEmpty.isSubsetOf(code)
+    }
+}
