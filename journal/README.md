@@ -21,6 +21,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [waves](waves.md) | Where do a busy commit's milliseconds go, and why do cheaper replicas not shorten them? |
 | [cache-misses](cache-misses.md) | How are trees made fast when they do not fit the cache? |
 | [objects](objects.md) | How do plain records become objects that old and new programs share? |
+| [types](types.md) | How are sealed interfaces, Kotlin classes and keys of several parts stored? |
 | [unknown-fields](unknown-fields.md) | Where do the fields go that a program does not know, and is a put an edit or a replacement? |
 | [turns](turns.md) | What happens to a transaction that loses, and how fast can one object change hands? |
 | [passing-turns](passing-turns.md) | Why would a backlog on neighbouring keys not drain? |

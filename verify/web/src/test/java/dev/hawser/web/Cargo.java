@@ -1,6 +1,5 @@
 package dev.hawser.web;
 
-import java.time.LocalDate;
 import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.Ref;
@@ -8,6 +7,7 @@ import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

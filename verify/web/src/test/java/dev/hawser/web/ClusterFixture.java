@@ -36,8 +36,8 @@ public final class ClusterFixture {
                 case "write-cargo" -> cargo.write();
                 case "check-cargo" -> cargo.check();
                 case "write-jobs" -> cargo.writeJobs();
-case "check-jobs" -> cargo.checkJobs();
-case "play" -> player.play(words[1], words[2]);
+                case "check-jobs" -> cargo.checkJobs();
+                case "play" -> player.play(words[1], words[2]);
                 default -> throw new IllegalArgumentException("There is no command " + words[0]);
             });
         }

@@ -1,6 +1,5 @@
 package dev.hawser.client.collections;
 
-import dev.hawser.client.values.KeyType;
 import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
@@ -11,6 +10,7 @@ import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.client.values.Json;
+import dev.hawser.client.values.KeyType;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Counter;
@@ -110,7 +110,8 @@ public final class JsonInspector implements ShareInspector {
 
     private static @Nullable Key search(ShareReader reader, CollectionKey collection, String text) {
         List<Key> found = new ArrayList<>(1);
-        reader.scan(collection.range(), (key, object) -> !(collection.textOf(key).equals(text) && found.add(key)));
+        reader.scan(
+                collection.range(), (key, object) -> !(collection.textOf(key).equals(text) && found.add(key)));
         return found.isEmpty() ? null : found.get(0);
     }
 

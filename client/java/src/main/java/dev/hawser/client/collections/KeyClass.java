@@ -1,44 +1,49 @@
 package dev.hawser.client.collections;
 
-import java.util.ArrayList;
+import dev.hawser.MappingException;
+import dev.hawser.client.mapping.Shape;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.values.CollectionKey;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.time.Instant;
-import java.util.Iterator;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.client.values.KeyType;
-import java.util.List;
+import dev.hawser.kernel.keys.Key;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Type;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.YearMonth;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.TemporalAccessor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import dev.hawser.MappingException;
-import java.lang.invoke.MethodType;
 import java.util.Objects;
-import dev.hawser.client.mapping.Shape;
-import dev.hawser.client.raw.ShareCopy;
-import java.util.stream.Stream;
-import java.time.temporal.TemporalAccessor;
-import java.lang.reflect.Type;
 import java.util.UUID;
-import java.time.YearMonth;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
 /**
  * A Java class that can serve as a key, and how it is stored. A key is taken apart into strings, longs and UUIDs, which
  * sort as it does. A record gives the parts of its components in their order, and anything else gives one part.
  */
 final class KeyClass<K> {
     /** {@link Instant#toString} leaves out a fraction of zero, and would then sort after the rest of its second. */
-    private static final DateTimeFormatter INSTANT = new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
+    private static final DateTimeFormatter INSTANT =
+            new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
 
     private static final Map<Class<?>, Splitter> SCALARS = Map.ofEntries(
             Map.entry(String.class, new Scalar(KeyType.STRING, key -> (String) key, part -> (String) part)),
             Map.entry(UUID.class, new Scalar(KeyType.UUID, key -> (UUID) key, part -> (UUID) part)),
             Map.entry(Long.class, new Scalar(KeyType.INTEGER, key -> ((Number) key).longValue(), part -> (Long) part)),
-            Map.entry(Integer.class, new Scalar(KeyType.INTEGER, key -> ((Number) key).longValue(), part -> Math.toIntExact((Long) part))),
+            Map.entry(
+                    Integer.class,
+                    new Scalar(
+                            KeyType.INTEGER, key -> ((Number) key).longValue(), part -> Math.toIntExact((Long) part))),
             Map.entry(LocalDate.class, text(key -> dated(key.toString()), LocalDate::parse)),
             Map.entry(LocalDateTime.class, text(key -> dated(key.toString()), LocalDateTime::parse)),
             Map.entry(YearMonth.class, text(key -> dated(key.toString()), YearMonth::parse)),
@@ -102,7 +107,8 @@ final class KeyClass<K> {
             }
             return (K) key;
         } catch (RuntimeException e) {
-            throw new MappingException("The key " + CollectionKey.describe(stored) + " is no " + type.getSimpleName() + ": " + e, e);
+            throw new MappingException(
+                    "The key " + CollectionKey.describe(stored) + " is no " + type.getSimpleName() + ": " + e, e);
         }
     }
 
@@ -114,13 +120,16 @@ final class KeyClass<K> {
         if (type.isEnum()) {
             Map<String, Object> byName = new HashMap<>();
             Stream.of(type.getEnumConstants()).forEach(constant -> byName.put(((Enum<?>) constant).name(), constant));
-            return text(key -> ((Enum<?>) key).name(), name -> Objects.requireNonNull(byName.get(name), "This version lacks that constant."));
+            return text(
+                    key -> ((Enum<?>) key).name(),
+                    name -> Objects.requireNonNull(byName.get(name), "This version lacks that constant."));
         }
         Shape shape = enclosing.contains(type) ? null : Shape.of(type);
         if (shape == null || shape.properties().isEmpty()) {
             throw unsupported(type);
         }
-        List<Class<?>> path = Stream.concat(enclosing.stream(), Stream.<Class<?>>of(type)).toList();
+        List<Class<?>> path =
+                Stream.concat(enclosing.stream(), Stream.<Class<?>>of(type)).toList();
         List<Splitter> components = new ArrayList<>();
         for (Shape.Property property : shape.properties()) {
             if (!(property.type() instanceof Class<?> plain)) {
@@ -132,8 +141,9 @@ final class KeyClass<K> {
     }
 
     private static MappingException unsupported(Type type) {
-        return new MappingException(type.getTypeName() + " cannot be a key, or a part of one. Use String, Long, Integer, UUID, "
-                + "an enum, LocalDate, LocalTime, LocalDateTime, YearMonth, Instant, or a record of those.");
+        return new MappingException(
+                type.getTypeName() + " cannot be a key, or a part of one. Use String, Long, Integer, UUID, "
+                        + "an enum, LocalDate, LocalTime, LocalDateTime, YearMonth, Instant, or a record of those.");
     }
 
     private static Scalar text(Function<Object, String> format, Function<String, Object> parse) {
@@ -155,7 +165,8 @@ final class KeyClass<K> {
         Object join(Iterator<?> parts);
     }
 
-    private record Scalar(KeyType stored, Function<Object, Object> toPart, Function<Object, Object> fromPart) implements Splitter {
+    private record Scalar(KeyType stored, Function<Object, Object> toPart, Function<Object, Object> fromPart)
+            implements Splitter {
         @Override
         public void split(Object key, List<Object> parts) {
             parts.add(toPart.apply(key));
@@ -175,14 +186,16 @@ final class KeyClass<K> {
         public void split(Object key, List<Object> parts) {
             for (int i = 0; i < components.size(); i++) {
                 Shape.Property property = shape.properties().get(i);
-                Object component = Objects.requireNonNull(property.in(key), () -> "The " + property.name() + " of the key " + key + " cannot be null.");
+                Object component = Objects.requireNonNull(
+                        property.in(key), () -> "The " + property.name() + " of the key " + key + " cannot be null.");
                 components.get(i).split(component, parts);
             }
         }
 
         @Override
         public Object join(Iterator<?> parts) {
-            return shape.build(components.stream().map(component -> component.join(parts)).toArray());
+            return shape.build(
+                    components.stream().map(component -> component.join(parts)).toArray());
         }
     }
 }

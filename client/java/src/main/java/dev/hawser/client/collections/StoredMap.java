@@ -1,6 +1,5 @@
 package dev.hawser.client.collections;
 
-import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.ChangeSet;
 import dev.hawser.EntryChange;
 import dev.hawser.Index;
@@ -12,6 +11,7 @@ import dev.hawser.Update;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKind;

@@ -1,10 +1,10 @@
 package dev.hawser.client.collections;
 
-import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedSet;
 import dev.hawser.Transaction;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;

@@ -1,9 +1,8 @@
 package dev.hawser.client.mapping;
 
-import java.lang.reflect.Modifier;
-import java.util.stream.Stream;
 import dev.hawser.MappingException;
 import dev.hawser.Ref;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Builds the codec of a class and of all that it holds or refers to, so that an unsupported type fails before any write. */
 final class Codecs {

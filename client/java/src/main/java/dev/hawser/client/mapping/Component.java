@@ -28,7 +28,8 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
 
     /** Returns whether every object that this version writes has the field. */
     boolean isAlwaysStored() {
-        return !property.nullable() && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
+        return !property.nullable()
+                && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
     }
 
     /** Returns the constructor's argument for an object that lacks the field. */

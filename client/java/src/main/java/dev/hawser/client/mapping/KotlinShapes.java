@@ -1,20 +1,19 @@
 package dev.hawser.client.mapping;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.lang.reflect.Field;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import dev.hawser.MappingException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import java.lang.reflect.InvocationTargetException;
 import kotlin.jvm.JvmClassMappingKt;
 import kotlin.reflect.KClass;
 import kotlin.reflect.KFunction;
@@ -22,6 +21,7 @@ import kotlin.reflect.KParameter;
 import kotlin.reflect.full.KClasses;
 import kotlin.reflect.jvm.KCallablesJvm;
 import kotlin.reflect.jvm.ReflectJvmMapping;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the shape of a Kotlin class. Nothing else names Kotlin's libraries, and this is loaded only if they are there. */
 final class KotlinShapes {
@@ -44,11 +44,15 @@ final class KotlinShapes {
             properties.add(propertyFor(parameter, type, lookup));
         }
         KCallablesJvm.setAccessible(constructor, true);
-        Shape.Builder direct = Shape.calling(lookup.unreflectConstructor(Objects.requireNonNull(ReflectJvmMapping.getJavaConstructor(constructor))));
+        Shape.Builder direct = Shape.calling(
+                lookup.unreflectConstructor(Objects.requireNonNull(ReflectJvmMapping.getJavaConstructor(constructor))));
         // Only Kotlin's reflection can leave arguments out, but it is slower, and most objects have every field.
-        return new Shape(type,
+        return new Shape(
+                type,
                 properties,
-                arguments -> Arrays.asList(arguments).contains(Shape.DEFAULT) ? buildWithDefaults(constructor, arguments) : direct.build(arguments),
+                arguments -> Arrays.asList(arguments).contains(Shape.DEFAULT)
+                        ? buildWithDefaults(constructor, arguments)
+                        : direct.build(arguments),
                 false);
     }
 
@@ -60,7 +64,8 @@ final class KotlinShapes {
         return new Shape(type, List.of(), Shape.calling(instance), true);
     }
 
-    private static Shape.Property propertyFor(KParameter parameter, Class<?> type, MethodHandles.Lookup lookup) throws ReflectiveOperationException {
+    private static Shape.Property propertyFor(KParameter parameter, Class<?> type, MethodHandles.Lookup lookup)
+            throws ReflectiveOperationException {
         String name = Objects.requireNonNull(parameter.getName());
         if (parameter.getType().getClassifier() instanceof KClass<?> declared && declared.isValue()) {
             throw new MappingException("Cannot share " + type.getSimpleName() + "." + name + ", because "
@@ -68,7 +73,8 @@ final class KotlinShapes {
         }
         Field field = type.getDeclaredField(name);
         MethodHandle accessor = lookup.unreflectGetter(field).asType(MethodType.genericMethodType(1));
-        return new Shape.Property(name, field.getGenericType(), accessor, parameter.getType().isMarkedNullable(), parameter.isOptional());
+        return new Shape.Property(
+                name, field.getGenericType(), accessor, parameter.getType().isMarkedNullable(), parameter.isOptional());
     }
 
     private static Object buildWithDefaults(KFunction<?> constructor, @Nullable Object[] arguments) throws Throwable {

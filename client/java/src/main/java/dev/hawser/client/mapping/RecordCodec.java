@@ -63,8 +63,9 @@ final class RecordCodec implements FieldsCodec {
         FieldCursor cursor = new FieldCursor(edited != null && !Origins.wasRead(record) ? edited : kept);
         for (Component component : components) {
             cursor.copyUntil(component.storedName(), out);
-            byte[] value =
-                    component.codec().encodeOver(component.property().in(record), cursor.advanceTo(component.storedName()));
+            byte[] value = component
+                    .codec()
+                    .encodeOver(component.property().in(record), cursor.advanceTo(component.storedName()));
             if (!component.omits(value)) {
                 out.writeBytes(component.storedName()).writeBytes(value);
             }
@@ -87,7 +88,7 @@ final class RecordCodec implements FieldsCodec {
         }
         Object record = shape.build(arguments);
         if (!shape.isSingleton()) {
-        Origins.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : null);
+            Origins.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : null);
         }
         return record;
     }

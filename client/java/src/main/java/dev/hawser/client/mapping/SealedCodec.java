@@ -1,17 +1,18 @@
 package dev.hawser.client.mapping;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.hawser.MappingException;
+import dev.hawser.client.values.Tag;
+import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.Slice;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.hawser.kernel.bytes.Slice;
 import java.nio.charset.StandardCharsets;
-import dev.hawser.client.values.Tag;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import dev.hawser.client.values.Values;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Stores a sealed interface as the fields of one of its records, and one more that names the record. A name that this
  * version lacks is read as the record {@code Unknown}, if there is one without components. All fields are hidden from that
@@ -37,13 +38,15 @@ final class SealedCodec implements FieldsCodec {
         String name = record.getSimpleName();
         byClass.put(record, codec);
         if (byName.put(name, codec) != null) {
-            throw new MappingException("Cannot share " + type.getName() + ", because two of its records are called " + name + ". Rename one.");
+            throw new MappingException("Cannot share " + type.getName() + ", because two of its records are called "
+                    + name + ". Rename one.");
         }
         if (name.equals(STAND_IN) && codec.components().isEmpty()) {
             standIn = codec;
             return;
         }
-        MethodHandle accessor = MethodHandles.dropArguments(MethodHandles.constant(Object.class, name), 0, Object.class);
+        MethodHandle accessor =
+                MethodHandles.dropArguments(MethodHandles.constant(Object.class, name), 0, Object.class);
         Shape.Property property = new Shape.Property(TYPE_FIELD, String.class, accessor, false, false);
         codec.add(new Component(property, -1, Objects.requireNonNull(ScalarCodec.of(String.class))));
     }
@@ -69,8 +72,8 @@ final class SealedCodec implements FieldsCodec {
         throw new MappingException(
                 name == null
                         ? "It was not stored as a sealed type, since it has no field " + TYPE_FIELD + "."
-                        : "It holds a " + name + ", and this version of " + type.getSimpleName() + " has only " + byName.keySet()
-                                + ". Give it a record " + STAND_IN + "() to stand for any other.");
+                        : "It holds a " + name + ", and this version of " + type.getSimpleName() + " has only "
+                                + byName.keySet() + ". Give it a record " + STAND_IN + "() to stand for any other.");
     }
 
     private static @Nullable String nameIn(Slice fields) {

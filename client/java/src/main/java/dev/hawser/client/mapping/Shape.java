@@ -37,7 +37,8 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
             } catch (RuntimeException | Error e) {
                 throw e;
             } catch (Throwable e) {
-                throw new MappingException("The accessor of " + instance.getClass().getSimpleName() + "." + name + " threw " + e, e);
+                throw new MappingException(
+                        "The accessor of " + instance.getClass().getSimpleName() + "." + name + " threw " + e, e);
             }
         }
     }
@@ -82,7 +83,8 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
 
     /** Goes by the annotation's name, since Kotlin's classes may not be there to load. */
     static boolean isKotlin(Class<?> type) {
-        return Stream.of(type.getAnnotations()).anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
+        return Stream.of(type.getAnnotations())
+                .anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
     }
 
     private static boolean hasKotlinReflection() {
@@ -120,7 +122,11 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
                     component.getName(), component.getGenericType(), accessor, isNullable(component), false));
             parameters.add(component.getType());
         }
-        return new Shape(type, properties, calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))), false);
+        return new Shape(
+                type,
+                properties,
+                calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))),
+                false);
     }
 
     private static boolean isNullable(RecordComponent component) {

@@ -118,7 +118,9 @@ public final class CollectionKey {
             return "";
         }
         try {
-            return kind == CollectionKind.QUEUE ? HexFormat.of().formatHex(Values.copy(rest)) : entryOf(key).toString();
+            return kind == CollectionKind.QUEUE
+                    ? HexFormat.of().formatHex(Values.copy(rest))
+                    : entryOf(key).toString();
         } catch (MalformedException cutShort) {
             return HexFormat.of().formatHex(Values.copy(rest));
         }

@@ -1,11 +1,11 @@
 package dev.hawser.client.values;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The types of key, each with an encoding whose bytes sort as the keys do. */
 public enum KeyType {

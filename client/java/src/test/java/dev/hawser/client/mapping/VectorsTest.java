@@ -1,6 +1,5 @@
 package dev.hawser.client.mapping;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -90,7 +90,9 @@ class VectorsTest {
             String kindName = vector.get("kind").asText().replaceAll("[A-Z]", "_$0");
             CollectionKind kind = CollectionKind.valueOf(kindName.toUpperCase(Locale.ROOT));
             CollectionKey collection = CollectionKey.of(vector.get("collection").asText(), kind);
-            Object key = vector.get("key").isArray() ? tupleOf(vector.get("key")) : kind.keyType().parse(vector.get("key").asText());
+            Object key = vector.get("key").isArray()
+                    ? tupleOf(vector.get("key"))
+                    : kind.keyType().parse(vector.get("key").asText());
             Key stored = collection.keyOf(key);
 
             assertThat(HEX.formatHex(stored.bytes()))

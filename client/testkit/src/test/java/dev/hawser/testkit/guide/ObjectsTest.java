@@ -1,11 +1,11 @@
 package dev.hawser.testkit.guide;
 
-import dev.hawser.SharedQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
+import dev.hawser.SharedQueue;
 import dev.hawser.testkit.TestCluster;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -48,30 +48,30 @@ class ObjectsTest {
         assertThat(calls.get(hawser.snapshot(), "1")).isEqualTo(call);
     }
 
-sealed interface Job {
-    record Lift(String container) implements Job {}
+    sealed interface Job {
+        record Lift(String container) implements Job {}
 
-    record Pause(int minutes) implements Job {}
+        record Pause(int minutes) implements Job {}
 
-    record Unknown() implements Job {}
-}
+        record Unknown() implements Job {}
+    }
 
     @Test
     void aSealedInterfaceComesBackAsItsRecord() throws Exception {
-SharedQueue<Job> jobs = share.queue("jobs", Job.class);
-hawser.run(tx -> jobs.append(tx, new Job.Lift("MSKU1")));
+        SharedQueue<Job> jobs = share.queue("jobs", Job.class);
+        hawser.run(tx -> jobs.append(tx, new Job.Lift("MSKU1")));
 
         assertThat(jobs.peek(hawser.snapshot())).isEqualTo(new Job.Lift("MSKU1"));
     }
 
     @Test
     void aRecordIsAKey() throws Exception {
-record Slot(String block, int row, int tier) {}
+        record Slot(String block, int row, int tier) {}
 
-SharedMap<Slot, String> slots = share.map("slots", Slot.class, String.class);
-hawser.run(tx -> slots.put(tx, new Slot("A", 12, 3), "MSKU1"));
+        SharedMap<Slot, String> slots = share.map("slots", Slot.class, String.class);
+        hawser.run(tx -> slots.put(tx, new Slot("A", 12, 3), "MSKU1"));
 
-Map<Slot, String> row12 = slots.scan(hawser.snapshot(), new Slot("A", 12, 0), new Slot("A", 13, 0), 100);
+        Map<Slot, String> row12 = slots.scan(hawser.snapshot(), new Slot("A", 12, 0), new Slot("A", 13, 0), 100);
 
         assertThat(row12).containsOnlyKeys(new Slot("A", 12, 3));
     }

@@ -1,20 +1,22 @@
 package dev.hawser.testkit.objects;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Instant;
-import java.util.List;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hawser.SharedMap;
 import dev.hawser.SharedSet;
 import dev.hawser.Snapshot;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.YearMonth;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
 /** Sealed interfaces as values, and enums, dates and records as keys. */
 class TypesTest extends TwoProcesses {
     sealed interface Job {
@@ -63,7 +65,8 @@ class TypesTest extends TwoProcesses {
         });
 
         assertThat(jobs().values(us.snapshot())).containsExactly(PAUSE, LIFT, new Job.Batch(List.of(LIFT, PAUSE)));
-        assertThatThrownBy(() -> yard.map("jobs", StrictJob.class).get(us.snapshot(), "a")).hasMessageContainingAll("jobs/a", "Pause", "Unknown()");
+        assertThatThrownBy(() -> yard.map("jobs", StrictJob.class).get(us.snapshot(), "a"))
+                .hasMessageContainingAll("jobs/a", "Pause", "Unknown()");
     }
 
     @Test
@@ -88,12 +91,25 @@ class TypesTest extends TwoProcesses {
         assertOrder(LocalDate.class, List.of(day.withYear(999), day, day.plusMonths(10)));
         assertOrder(YearMonth.class, List.of(YearMonth.of(27, 2), YearMonth.of(2027, 1), YearMonth.of(2027, 10)));
         assertOrder(Instant.class, List.of(noon.minusNanos(1), noon, noon.plusNanos(1), noon.plusMillis(1)));
-        assertOrder(LocalDateTime.class, List.of(local, local.plusNanos(1), local.plusNanos(1_000_000), local.plusSeconds(1)));
-        assertOrder(Place.class, List.of(new Place("", 0), new Place("A", -300), new Place("A", 2), new Place("A", 256),
-                new Place("A\0", -1), new Place("A\1", -2), new Place("A\2", -3), new Place("Å", -4)));
-        assertOrder(Visit.class, List.of(
-                new Visit(new Place("A", 1), Side.STARBOARD, day, new UUID(0, 1)),
-                new Visit(new Place("A", 2), Side.PORT, day, new UUID(0, 0))));
+        assertOrder(
+                LocalDateTime.class,
+                List.of(local, local.plusNanos(1), local.plusNanos(1_000_000), local.plusSeconds(1)));
+        assertOrder(
+                Place.class,
+                List.of(
+                        new Place("", 0),
+                        new Place("A", -300),
+                        new Place("A", 2),
+                        new Place("A", 256),
+                        new Place("A\0", -1),
+                        new Place("A\1", -2),
+                        new Place("A\2", -3),
+                        new Place("Å", -4)));
+        assertOrder(
+                Visit.class,
+                List.of(
+                        new Visit(new Place("A", 1), Side.STARBOARD, day, new UUID(0, 1)),
+                        new Visit(new Place("A", 2), Side.PORT, day, new UUID(0, 0))));
         assertThat(json("Place-map", "[A, 256]")).isEqualTo("3");
     }
 
@@ -108,7 +124,8 @@ class TypesTest extends TwoProcesses {
 
         assertThatThrownBy(() -> yard.set("x", Measured.class)).hasMessageContaining("double cannot be a key");
         assertThatThrownBy(() -> places.contains(now, new Place(null, 1))).hasMessageContaining("The block of the key");
-        assertThatThrownBy(() -> yard.set("days", LocalDate.class).contains(now, LocalDate.MAX)).hasMessageContaining("0 to 9999");
+        assertThatThrownBy(() -> yard.set("days", LocalDate.class).contains(now, LocalDate.MAX))
+                .hasMessageContaining("0 to 9999");
 
         us.run(tx -> places.add(tx, new Place("A", 1)));
         assertThatThrownBy(() -> yard.set("places", Tiered.class).contains(us.snapshot(), new Tiered("A", 1, 1)))
@@ -128,7 +145,8 @@ class TypesTest extends TwoProcesses {
     }
 
     private @Nullable String json(String collection, String key) {
-        return Objects.requireNonNull(yard.inspector().item(us.snapshot(), collection, key)).json();
+        return Objects.requireNonNull(yard.inspector().item(us.snapshot(), collection, key))
+                .json();
     }
 
     private SharedMap<String, Job> jobs() {
