@@ -18,7 +18,7 @@
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 source "$here/delay-line.sh"
-readonly PORT=7400 FLOOR_PORT=7450 MONITOR=127.0.0.1:7490 SLOW_MICROS=10000 ROUTES=7400
+readonly PORT=7400 FLOOR_PORT=7450 MONITOR_PORT=7490 SLOW_MICROS=10000 ROUTES=7400
 readonly SMALL_JVM="-XX:+UseSerialGC -Xmx128m"
 
 usage() { sed -n '2,/^set/s/^# \?//p' "$0" >&2 && exit 2; }
@@ -69,7 +69,7 @@ prepare_access() {
 }
 
 prepare_server() {
-  settings=(--id "$id" --data "$data/server" --listen "0.0.0.0:$PORT" "--set=advertise=$me:$PORT" "--set=monitor.listen=$MONITOR")
+  settings=(--id "$id" --data "$data/server" --listen "0.0.0.0:$PORT" "--set=advertise=$me:$PORT" "--set=monitor.listen=0.0.0.0:$MONITOR_PORT")
   for i in "${!stores[@]}"; do settings+=(--seed "$((i + 1))=${stores[i]}:$PORT"); done
   if [[ $security ]]; then
     settings+=(--set=security.{certificate="$security/server.pem",key="$security/server.key"})
@@ -130,7 +130,7 @@ note_counters() {
   [[ $role != driver ]] || return 0
   cat /proc/"$server"/task/*/stat >"$out/$1.threads" 2>/dev/null || true
   ss -OHtin state established >"$out/$1.sockets"
-  curl -s --max-time 2 "http://$MONITOR/metrics" | gzip >"$out/$1.metrics.gz" || true
+  curl -s --max-time 2 "http://127.0.0.1:$MONITOR_PORT/metrics" | gzip >"$out/$1.metrics.gz" || true
 }
 
 # Counting pauses the server, so it waits until the load is over.
@@ -187,6 +187,10 @@ if [[ $role != driver ]]; then
 fi
 await_servers
 if [[ $role == driver ]]; then
+  # A build from before the trace of stages lacks this option.
+  if [[ $("$hawser" bench --help) == *--monitors* ]]; then
+    workload+=(--monitors "$(IFS=, && echo "${servers[*]/%/:$MONITOR_PORT}")")
+  fi
   "$hawser" bench "${workload[@]}" "${access[@]}" ${fault:+--fault "$fault"} --floor-port $FLOOR_PORT \
     --part "$part/${#drivers[@]}" --result "$out/part.json" >"$out/bench.log" 2>&1 &
   bench=$!

@@ -120,7 +120,8 @@ public final class Server {
                 catalog,
                 settings.store(),
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
-                heap);
+                heap,
+                world.meters());
         replicas = self.store()
                 ? new LocalReplicas(
                         control,

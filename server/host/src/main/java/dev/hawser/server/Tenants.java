@@ -9,6 +9,7 @@ import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.group.DirectoryMachine;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -30,7 +31,8 @@ record Tenants(
         Roster roster,
         StoreSettings settings,
         MemoryBudget memory,
-        Heap heap)
+        Heap heap,
+        Meters meters)
         implements Tenant.Factory {
 
     @Override
@@ -38,7 +40,17 @@ record Tenants(
         return group.number() == Directory.GROUP
                 ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy()))
                 : new OfStore(new StoreGroup(
-                        group.number(), group.bornAfter(), loop, mesh, clock, leaders, roster, settings, memory, heap));
+                        group.number(),
+                        group.bornAfter(),
+                        loop,
+                        mesh,
+                        clock,
+                        leaders,
+                        roster,
+                        settings,
+                        memory,
+                        heap,
+                        meters));
     }
 
     private record OfDirectory(DirectoryMachine machine) implements Tenant {

@@ -12,8 +12,10 @@ import dev.hawser.bench.run.PartSettings;
 import dev.hawser.bench.run.Responders;
 import dev.hawser.launch.DurationConverter;
 import dev.hawser.launch.LocalCluster;
+import dev.hawser.launch.ServerProcess;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,7 +127,10 @@ public final class BenchCommand implements Callable<Integer> {
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(
                                 plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log)
-                        .withFloor(Responders.startFor(cluster));
+                        .withFloor(Responders.startFor(cluster))
+                        .withStagesFrom(cluster.servers().stream()
+                                .map(ServerProcess::monitor)
+                                .toList());
                 return report.publish(List.of(run(part, plan, log)), out);
             }
         }
@@ -137,6 +142,9 @@ public final class BenchCommand implements Callable<Integer> {
         }
         var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
         var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
+        part.withStagesFrom(remote.monitors.stream()
+                .map(address -> URI.create("http://" + address))
+                .toList());
         if (remote.floorPort != null) {
             part.withFloor(Responders.onPort(remote.floorPort));
         }

@@ -2,6 +2,8 @@ package dev.hawser.bench;
 
 import dev.hawser.bench.plan.Access;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -29,6 +31,13 @@ final class RemoteOptions {
             description = "Measure the floor, through the 'bench floor' that has this port on each store's machine.")
     @Nullable
     Integer floorPort;
+
+    @Option(
+            names = "--monitors",
+            paramLabel = "ADDRESS",
+            split = ",",
+            description = "Report the servers' stages, which are read from their monitor.listen addresses.")
+    List<String> monitors = new ArrayList<>();
 
     @Option(names = "--load-only", description = "Load the data for later runs, and stop.")
     boolean loadOnly;

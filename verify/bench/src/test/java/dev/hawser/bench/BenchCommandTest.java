@@ -22,6 +22,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -90,7 +91,8 @@ class BenchCommandTest {
         CompletableFuture.runAsync(responder::serve, Waits.thread("floor"));
         String where = " --connect " + cluster.addresses() + " --run parts";
         var following = CompletableFuture.supplyAsync(() -> bench("follow" + where), Waits.thread("follow"));
-        String run = "storm" + TINY + where + " --floor-port " + responder.port();
+        String run = "storm" + TINY + where + " --floor-port " + responder.port() + " --monitors "
+                + cluster.server(1).monitor().getAuthority();
         var first = CompletableFuture.supplyAsync(() -> bench(run + " --part 0/2 --result " + folder.resolve("0")));
         assertThat(bench(run + " --part 1/2 --jvms 2 --result " + folder.resolve("1")))
                 .as(printed.toString())
@@ -104,6 +106,11 @@ class BenchCommandTest {
         assertThat(report().get("visibleSamples").asInt()).isPositive();
         assertThat(report().at("/floor/fourHopMeanMs").asDouble()).isPositive();
         assertThat(report().at("/floor/idle/queuedP99Ms").asDouble()).isPositive();
+        for (String stage : List.of("leaderHolder", "leaderLog", "gatewayVotes")) {
+            assertThat(report().at("/stages/rewrite/" + stage + "/meanMs").asDouble())
+                    .as(stage)
+                    .isPositive();
+        }
         assertThat(following.join()).isZero();
         assertThat(printed.toString()).containsSubsequence("measuring", "measured", "drained", "finished");
         responder.close();

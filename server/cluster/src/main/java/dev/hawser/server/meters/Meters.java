@@ -8,10 +8,16 @@ public interface Meters {
         public void time(Timing timing, long micros) {}
 
         @Override
+        public void time(Trace.Stage stage, String label, long micros) {}
+
+        @Override
         public void count(Access access) {}
     };
 
     void time(Timing timing, long micros);
+
+    /** Takes a sample from a {@link Trace}. The label is a client's, and may be anything. */
+    void time(Trace.Stage stage, String label, long micros);
 
     void count(Access access);
 

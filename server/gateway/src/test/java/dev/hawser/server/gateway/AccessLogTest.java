@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.meters.Meters;
+import dev.hawser.server.meters.Trace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,9 @@ class AccessLogTest implements Meters {
 
     @Override
     public void time(Timing timing, long micros) {}
+
+    @Override
+    public void time(Trace.Stage stage, String label, long micros) {}
 
     @Override
     public void count(Access access) {

@@ -5,6 +5,7 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -25,7 +26,8 @@ public record GroupContext(
         Roster roster,
         StoreSettings settings,
         MemoryBudget memory,
-        Heap heap) {
+        Heap heap,
+        Trace trace) {
     public long nowMicros() {
         return loop.nowMicros();
     }

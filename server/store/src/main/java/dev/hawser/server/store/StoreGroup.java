@@ -11,6 +11,8 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.meters.Meters;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -58,10 +60,20 @@ public final class StoreGroup {
             Roster roster,
             StoreSettings settings,
             MemoryBudget memory,
-            Heap heap) {
+            Heap heap,
+            Meters meters) {
         this.bornAfter = bornAfter;
         context = new GroupContext(
-                group, loop, new Courier(mesh, loop, clock), clock, leaders, roster, settings, memory, heap);
+                group,
+                loop,
+                new Courier(mesh, loop, clock),
+                clock,
+                leaders,
+                roster,
+                settings,
+                memory,
+                heap,
+                new Trace(loop, meters));
         tail = new FeedTail(settings.feedTailBytes());
         state = new GroupState(bornAfter);
     }

@@ -5,6 +5,8 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.meters.Meters;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -29,7 +31,8 @@ public final class LoneServer implements Mesh, Roster {
                 this,
                 StoreSettings.DEFAULT,
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
-                new Heap(Long.MAX_VALUE, false));
+                new Heap(Long.MAX_VALUE, false),
+                new Trace(loop, Meters.NONE));
     }
 
     @Override

@@ -26,6 +26,7 @@ public final class Measurements {
     public final Latencies generatorLateness = new Latencies();
     public final Latencies consoleOpen = new Latencies();
     public final Latencies windowShift = new Latencies();
+    public final StageTimes stages = new StageTimes();
     public final Violations violations = new Violations();
     public final Evidence evidence = new Evidence();
 
@@ -65,6 +66,7 @@ public final class Measurements {
         generatorLateness.add(other.generatorLateness);
         consoleOpen.add(other.consoleOpen);
         windowShift.add(other.windowShift);
+        stages.add(other.stages);
         violations.add(other.violations);
         evidence.add(other.evidence);
     }

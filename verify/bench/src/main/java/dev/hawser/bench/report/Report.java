@@ -58,6 +58,7 @@ public final class Report {
         putSpread("shift", measurements.windowShift);
         putClasses();
         putHandoffs();
+        putStages();
         putFault();
         putTimeline();
     }
@@ -158,6 +159,20 @@ public final class Report {
         putPercentile(node, "visibleP99Ms", bucket.visible, 99);
         putPercentile(node, "visibleP999Ms", bucket.visible, 99.9);
         node.put("visibleSamples", bucket.visible.count());
+    }
+
+    private void putStages() {
+        new TreeMap<>(measurements.stages.classes)
+                .forEach((kind, stages) -> new TreeMap<>(stages).forEach((stage, times) -> {
+                    if (times.spread.count() > 0) {
+                        ObjectNode node = json.withObjectProperty("stages")
+                                .withObjectProperty(kind)
+                                .putObject(stage);
+                        node.set("meanMs", number(times.meanMillis()));
+                        putPercentile(node, "p99Ms", times.spread, 99);
+                        node.put("samples", times.spread.count());
+                    }
+                }));
     }
 
     private void putFault() {

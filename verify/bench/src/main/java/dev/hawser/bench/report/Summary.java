@@ -2,8 +2,10 @@ package dev.hawser.bench.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +26,32 @@ public final class Summary {
             "visibleP99Ms",
             "visibleP999Ms",
             "unfinished");
+
+    private static final String STAGE_CELL = "%13s";
+
+    /** The order in which stages are shown. One that is not listed comes first. */
+    private static final List<String> STAGES = List.of(
+            "generator",
+            "queued",
+            "running",
+            "inLine",
+            "awaitingTurn",
+            "rerunning",
+            "sentInVain",
+            "sent",
+            "awaitingView",
+            "otherWait",
+            "completion",
+            "watcher",
+            "gatewayTurn",
+            "gatewayFrame",
+            "gatewayHolder",
+            "gatewayVotes",
+            "leaderTurn",
+            "leaderHolder",
+            "leaderAdmission",
+            "leaderBatch",
+            "leaderLog");
 
     /** Each line is left out of a report that lacks one of its keys. */
     private static final List<String> DETAILS = List.of(
@@ -67,6 +95,7 @@ public final class Summary {
             out.printf("%nWhile the fault lasted, the calls that it should not harm:%n");
             printRows(out, json.path("duringFault"));
         }
+        printStages(out);
         out.println();
         DETAILS.forEach(template -> fill(template).ifPresent(out::println));
         json.path("unfinishedByReason")
@@ -105,6 +134,36 @@ public final class Summary {
                     COLUMNS.stream().map(key -> text(one.getValue().path(key)));
             out.printf(ROW, Stream.concat(Stream.of(one.getKey()), cells).toArray());
         });
+    }
+
+    private void printStages(PrintWriter out) {
+        JsonNode classes = json.path("stages");
+        if (classes.isEmpty()) {
+            return;
+        }
+        out.printf("%n%-16s", "mean/p99 ms");
+        classes.properties().forEach(one -> out.printf(STAGE_CELL, one.getKey()));
+        out.println();
+        classes.valueStream()
+                .flatMap(stages -> stages.propertyStream().map(Map.Entry::getKey))
+                .distinct()
+                .sorted(Comparator.comparingInt(STAGES::indexOf))
+                .forEach(stage -> {
+                    out.printf("%-16s", stage);
+                    for (JsonNode stages : classes) {
+                        JsonNode times = stages.path(stage);
+                        out.printf(
+                                STAGE_CELL,
+                                times.isMissingNode()
+                                        ? ""
+                                        : brief(times.path("meanMs")) + "/" + brief(times.path("p99Ms")));
+                    }
+                    out.println();
+                });
+    }
+
+    private static String brief(JsonNode millis) {
+        return millis.asDouble() < 1 ? String.format(Locale.ROOT, "%.2f", millis.asDouble()) : text(millis);
     }
 
     public void printViolations(PrintWriter out) {

@@ -2,7 +2,6 @@ package dev.hawser.bench.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
-import dev.hawser.HawserException;
 import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.launch.ServerProcess;
@@ -37,16 +36,6 @@ record LocalServers(List<ServerProcess> all, Hawser hawser) {
     /** Returns those of these servers that are the run's own. */
     List<ServerProcess> withIds(List<Integer> ids) {
         return all.stream().filter(server -> ids.contains(server.id())).toList();
-    }
-
-    boolean everyGroupHasALeader() {
-        try {
-            return status().path("groups")
-                    .valueStream()
-                    .allMatch(group -> group.path("leader").asInt() != 0);
-        } catch (HawserException noAnswer) {
-            return false;
-        }
     }
 
     /** Watches the servers until then, and returns the one that used the most CPU of those that lead a group. */

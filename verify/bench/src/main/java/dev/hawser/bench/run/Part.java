@@ -13,6 +13,7 @@ import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.run.Meeting.Stage;
 import dev.hawser.bench.workload.Workload;
 import dev.hawser.launch.ServerProcess;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,7 @@ public final class Part {
     private final Audience audience;
     private final Measurements measurements = new Measurements();
     private @Nullable Responders responders;
+    private List<URI> monitors = List.of();
     private volatile boolean endWanted;
     private volatile int durationSeconds;
 
@@ -50,6 +52,12 @@ public final class Part {
     /** Has the run measure the floor too, if its workload has a hot share. That needs the admin right. */
     public Part withFloor(Responders beside) {
         responders = beside;
+        return this;
+    }
+
+    /** Has the run read the servers' stages from their monitors. One part is enough, so the others ignore this. */
+    public Part withStagesFrom(List<URI> serverMonitors) {
+        monitors = isFirst() ? serverMonitors : List.of();
         return this;
     }
 
@@ -83,7 +91,7 @@ public final class Part {
 
         Plan.Fault fault = plan.fault();
         ServerFault serverFault = fault != null && fault.strikesServers() && fault.worksAcrossMachines()
-                ? new ServerFault(fault, Placement.of(hawser, plan.workload()), local)
+                ? new ServerFault(fault, Placement.of(hawser, plan.workload()), local, access)
                 : null;
         try (var drivers = new Drivers(plan, access, settings);
                 Floor floor = connectFloor(hawser)) {
@@ -103,6 +111,8 @@ public final class Part {
             AtOnce.run(
                     () -> reportSeconds(timetable, drivers),
                     () -> noteCores(timetable, drivers, local),
+                    () -> ServerStages.measure(
+                            keepsServers() ? monitors : List.of(), timetable, measurements.stages, audience),
                     () -> Optional.ofNullable(floor).ifPresent(present -> present.measureDuring(timetable)),
                     () -> {
                         if (serverFault != null) {
@@ -202,8 +212,12 @@ public final class Part {
         }
     }
 
-    /** A server that is killed takes its counters with it. */
     private boolean measuresServers() {
-        return !servers.isEmpty() && (plan.fault() == null || !plan.fault().endsServers());
+        return !servers.isEmpty() && keepsServers();
+    }
+
+    /** A server that is killed takes its counters with it. */
+    private boolean keepsServers() {
+        return plan.fault() == null || !plan.fault().endsServers();
     }
 }

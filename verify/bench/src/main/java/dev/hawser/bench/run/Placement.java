@@ -99,7 +99,7 @@ public record Placement(
                 .orElseThrow(() -> new RunFailedException("--fault slow-server needs a second store server."));
     }
 
-    /** Chooses a majority of one group that takes the fewest others with it, and if it can, not the hot one. */
+    /** Chooses a majority of one group that takes the fewest others with it, and if it can, spares the hot share. */
     private List<Integer> majorityOfOneGroup() {
         List<Integer> victims = groups.stream()
                 .distinct()
@@ -115,7 +115,10 @@ public record Placement(
 
     private int harmOfLosing(List<Integer> servers) {
         List<Integer> lost = groupsLostWith(servers);
-        return 2 * lost.size() + (lost.contains(hotGroup) || lost.contains(DIRECTORY) ? 1 : 0);
+        boolean losesSpecialGroup = lost.contains(hotGroup) || lost.contains(DIRECTORY);
+        return 4 * lost.size()
+                + (losesSpecialGroup ? 2 : 0)
+                + (servers.contains(hotReplicas().get(0)) ? 1 : 0);
     }
 
     private static Stream<List<Integer>> majoritiesOf(List<Integer> servers) {

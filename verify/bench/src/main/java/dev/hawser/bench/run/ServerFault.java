@@ -1,9 +1,14 @@
 package dev.hawser.bench.run;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.Hawser;
+import dev.hawser.HawserException;
 import dev.hawser.bench.driver.FaultWatch;
 import dev.hawser.bench.driver.Step;
 import dev.hawser.bench.measure.Figure;
+import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.measure.Measurements;
+import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.plan.Strike;
 import dev.hawser.bench.plan.Timetable;
@@ -24,16 +29,16 @@ final class ServerFault {
     private static final long STATUS_POLL_NANOS = Timetable.SECOND_NANOS / 10;
 
     private final Plan.Fault fault;
-    private final LocalServers servers;
+    private final Access access;
     private final List<Integer> victims;
     private final Set<Integer> lostShares;
     private final List<ServerProcess> ownVictims;
     private final @Nullable SlowServer slowServer;
 
     /** Prepares the fault, which must be done before the processes connect. */
-    ServerFault(Plan.Fault fault, Placement placement, LocalServers servers) {
+    ServerFault(Plan.Fault fault, Placement placement, LocalServers servers, Access access) {
         this.fault = fault;
-        this.servers = servers;
+        this.access = access;
         victims = placement.victimsOf(fault);
         lostShares = fault == Plan.Fault.LOSE_GROUP ? Set.copyOf(placement.sharesLostWith(victims)) : Set.of();
         ownVictims = servers.withIds(victims);
@@ -100,10 +105,24 @@ final class ServerFault {
      * recovery seem longer, and never shorter.
      */
     private long awaitLeaders(Timetable timetable) {
-        long askedNanos = System.nanoTime();
-        while (!servers.everyGroupHasALeader() && timetable.await(System.nanoTime() + STATUS_POLL_NANOS)) {
-            askedNanos = System.nanoTime();
+        // Only an operator is answered by a gateway that can reach no group.
+        try (Hawser operator = access.builder().asOperator().connect()) {
+            long askedNanos = System.nanoTime();
+            while (!everyGroupHasALeader(operator) && timetable.await(System.nanoTime() + STATUS_POLL_NANOS)) {
+                askedNanos = System.nanoTime();
+            }
+            return askedNanos;
         }
-        return askedNanos;
+    }
+
+    private static boolean everyGroupHasALeader(Hawser operator) {
+        try {
+            return Json.read(operator.admin("status", "{}"), JsonNode.class)
+                    .path("groups")
+                    .valueStream()
+                    .allMatch(group -> group.path("leader").asInt() != 0);
+        } catch (HawserException noAnswer) {
+            return false;
+        }
     }
 }

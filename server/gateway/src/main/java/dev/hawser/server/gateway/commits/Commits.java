@@ -19,6 +19,7 @@ import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
@@ -103,6 +104,7 @@ public final class Commits {
                 attempt, rank, heldBytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
         flight.takenAtMicros = routes.loop().nowMicros();
         inFlight.put(id, flight);
+        routes.trace().enter(id.id(), Trace.Stage.GATEWAY_VOTES);
         sendIfAllAreLed(flight);
     }
 
@@ -210,6 +212,7 @@ public final class Commits {
 
     private void forget(InFlight flight) {
         inFlight.remove(flight.id);
+        routes.trace().leave(flight.id.id());
         flight.from.account().giveBack(flight.bytes);
         for (Request request : flight.requests) {
             request.abandon();

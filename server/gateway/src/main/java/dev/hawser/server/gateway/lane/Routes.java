@@ -6,6 +6,8 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.meters.Meters;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -26,14 +28,16 @@ public final class Routes {
     private final ClusterClock clock;
     private final Leaders leaders;
     private final Hub hub;
+    private final Trace trace;
 
-    public Routes(int lane, Loop loop, Courier courier, ClusterClock clock, Leaders leaders, Hub hub) {
+    public Routes(int lane, Loop loop, Courier courier, ClusterClock clock, Leaders leaders, Hub hub, Meters meters) {
         this.lane = lane;
         this.loop = loop;
         this.courier = courier;
         this.clock = clock;
         this.leaders = leaders;
         this.hub = hub;
+        this.trace = new Trace(loop, meters);
     }
 
     /** Returns the number of the mailbox that answers go to. */
@@ -43,6 +47,10 @@ public final class Routes {
 
     public Loop loop() {
         return loop;
+    }
+
+    public Trace trace() {
+        return trace;
     }
 
     public ClusterClock clock() {

@@ -74,7 +74,7 @@ public final class Lane {
         this.sessionNumbers = shared.sessionNumbers;
         this.referrals = new Referrals(loop, shared.undecidedReferrals);
         this.courier = new Courier(shared.mesh, loop, shared.clock);
-        var routes = new Routes(number, loop, courier, shared.clock, leaders, shared.hub);
+        var routes = new Routes(number, loop, courier, shared.clock, leaders, shared.hub, shared.meters);
         var counts = new Counts();
         var turns = new Turns(routes, counts, shared.memory);
         this.services = new Services(

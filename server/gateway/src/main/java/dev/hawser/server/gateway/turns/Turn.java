@@ -9,6 +9,7 @@ import dev.hawser.kernel.wire.ToProcess.TurnGranted;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,7 @@ final class Turn {
     }
 
     void queue() {
+        routes.trace().enter(id, Trace.Stage.GATEWAY_TURN, terms.label);
         claimsByGroup.keySet().forEach(this::encodeRequest);
         notReady.addAll(requests.keySet());
         if (terms.asReader) {
@@ -110,6 +112,7 @@ final class Turn {
         }
         readyTime = Math.max(readyTime, time);
         if (notReady.isEmpty()) {
+            routes.trace().enter(id, Trace.Stage.GATEWAY_FRAME);
             readyAtMicros = routes.loop().nowMicros();
             waitsForOtherGroups = mayReportWait && taker.caller.isBehindOutside(group, readyTime);
             frameWait = taker.caller.afterFrame(readyTime, this::grant);
@@ -140,6 +143,7 @@ final class Turn {
     private void announce() {
         granted = true;
         counts.turnsGranted++;
+        routes.trace().enter(id, Trace.Stage.GATEWAY_HOLDER);
         taker.caller.send(new TurnGranted(id, request, terms.rank));
     }
 

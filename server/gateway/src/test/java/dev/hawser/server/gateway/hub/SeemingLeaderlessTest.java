@@ -6,6 +6,7 @@ import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
@@ -21,7 +22,8 @@ class SeemingLeaderlessTest {
     private final ClusterClock clock = new ClusterClock(loop::nowMicros);
     private final Leaders leaders = new Leaders(loop::nowMicros);
     private final Hub hub = new Hub(GatewaySettings.DEFAULT, loop, server, clock, leaders, server);
-    private final Routes routes = new Routes(0, loop, new Courier(server, loop, clock), clock, leaders, hub);
+    private final Routes routes =
+            new Routes(0, loop, new Courier(server, loop, clock), clock, leaders, hub, Meters.NONE);
 
     @Test
     void aGroupIsLeaderlessUntilItsLeaderIsHeardOf() {

@@ -3,6 +3,7 @@ package dev.hawser.server.store.leader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
@@ -69,6 +70,7 @@ final class Admission {
         } else if (tryHold(message.attempt())) {
             var request = new Request(lane, message, context.nowMicros());
             unanswered.put(request.id, request);
+            context.trace().enter(request.id.id(), Trace.Stage.LEADER_ADMISSION);
             if (message.votesLast() && state.voteOn(request.id) == null) {
                 votingLast.put(request.id, request);
                 onBallot(request.id);
@@ -179,11 +181,13 @@ final class Admission {
             awaited = turns.isAwaited(request.id.id());
             turns.handOn(request.id.id());
         }
+        context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.log(command, awaited ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
     }
 
     private void onApplied(Request request, @Nullable Vote vote) {
         if (vote == null) {
+            context.trace().enter(request.id.id(), Trace.Stage.LEADER_ADMISSION);
             waiting.add(request);
         } else {
             answer(request, vote);
@@ -229,6 +233,7 @@ final class Admission {
     }
 
     private void answer(Request request, Vote vote) {
+        context.trace().leave(request.id.id());
         unanswered.remove(request.id);
         release(request.attempt);
         if (request.hasPartners()) {

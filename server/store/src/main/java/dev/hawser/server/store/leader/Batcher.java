@@ -3,6 +3,7 @@ package dev.hawser.server.store.leader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
@@ -217,6 +218,9 @@ final class Batcher {
             if (item.command() != null) {
                 batch.commands().add(item.command());
                 item.command().write(out);
+            }
+            if (item.command() instanceof Command.Validate validate) {
+                context.trace().enter(validate.attempt().id(), Trace.Stage.LEADER_LOG);
             }
         }
         dueAtMicros = queued.isEmpty() ? NEVER : context.nowMicros();

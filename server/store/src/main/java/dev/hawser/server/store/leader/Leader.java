@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToGroup;
@@ -120,6 +121,7 @@ public final class Leader {
             onWant(want);
         } else if (message instanceof ToGroup.QueueForTurn request) {
             if (turns.queue(lane(server, request.lane()), request)) {
+                context.trace().enter(request.id(), Trace.Stage.LEADER_TURN, request.label());
                 hotObjects.queued(request);
                 recheckAfterMessages();
             }
@@ -276,6 +278,7 @@ public final class Leader {
 
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
+            context.trace().enter(request.id(), Trace.Stage.LEADER_HOLDER);
             List<ToLane.HotKey> hints = hotKeys.onGrant(request, nowMicros());
             if (!hints.isEmpty()) {
                 margins.onHotTurn();

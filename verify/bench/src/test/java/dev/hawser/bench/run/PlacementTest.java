@@ -1,0 +1,40 @@
+package dev.hawser.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.bench.plan.Plan.Fault;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+    @Test
+    void theSlowServerLeadsAnotherGroupThanTheHotOne() {
+        var placement = withHotGroup(1, Map.of(1, List.of(2, 1, 3), 2, List.of(2, 3, 1), 3, List.of(3, 1, 2)));
+
+        assertThat(placement.victimsOf(Fault.SLOW_SERVER)).containsExactly(3);
+    }
+
+    @Test
+    void theLostServersTakeOneGroupAndSpareTheHotOne() {
+        var placement = withHotGroup(1, Map.of(1, List.of(1, 2, 3), 2, List.of(2, 3, 4), 3, List.of(3, 4, 5)));
+
+        List<Integer> victims = placement.victimsOf(Fault.LOSE_GROUP);
+
+        assertThat(victims).containsExactly(2, 4);
+        assertThat(placement.sharesLostWith(victims)).containsExactly(1);
+    }
+
+    @Test
+    void onThreeStoresNoGroupCanBeLostAlone() {
+        var placement = withHotGroup(1, Map.of(1, List.of(1, 2, 3), 2, List.of(2, 3, 1), 3, List.of(3, 1, 2)));
+
+        assertThatThrownBy(() -> placement.victimsOf(Fault.LOSE_GROUP)).hasMessageContaining("needs more stores");
+    }
+
+    /** Share 0 is in group 1, share 1 in group 2, and share 2 in group 3. */
+    private static Placement withHotGroup(int hot, Map<Integer, List<Integer>> replicas) {
+        return new Placement(Map.of(), replicas, List.of(1, 2, 3), hot);
+    }
+}
