@@ -25,10 +25,12 @@ export class AbortedError extends HawserError {
 export class RefusedError extends HawserError {
   override name = 'RefusedError';
   readonly reason: RefusalReason;
+  readonly retryAfterMs: Refused['retryAfterMs'];
 
-  constructor({ reason, message }: Refused) {
+  constructor({ reason, message, retryAfterMs }: Refused) {
     super(message);
     this.reason = reason;
+    this.retryAfterMs = retryAfterMs;
   }
 }
 

@@ -54,6 +54,8 @@ export interface Refused {
   readonly status: 'refused';
   readonly reason: RefusalReason;
   readonly message: string;
+  /** How long to wait before trying again, if it was refused as `overloaded` or for a view that stood still. Calls that are tried again sooner count as more overload. */
+  readonly retryAfterMs?: number;
 }
 
 /** It may have been applied. `Hawser.resolve` tells. */
@@ -75,3 +77,7 @@ export type Resolution =
   | { readonly status: 'nothingWritten' | 'expired' | 'unknown' };
 
 export const refused = (reason: RefusalReason, message: string): Refused => ({ status: 'refused', reason, message });
+
+export function refusedFor(retryAfterMs: number, reason: RefusalReason, cause: string): Refused {
+  return { ...refused(reason, `${cause} Try again in ${retryAfterMs} ms.`), retryAfterMs };
+}

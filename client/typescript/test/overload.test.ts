@@ -1,5 +1,5 @@
 import { expect, test, vi } from 'vitest';
-import type { Outcome, TransactionId } from '../src/index.js';
+import type { Outcome, Transaction, TransactionId } from '../src/index.js';
 import { ScriptedGateway } from './support/scripted-gateway.js';
 
 const STEP_MS = 20;
@@ -69,4 +69,101 @@ test('a slow spell costs time, and nothing is refused', async () => {
   await cluster.offer(3, 6, 10);
 
   expect(cluster.count('committed')).toBe(2100);
+});
+
+test('refusals say when to try again, and stop with the overload', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(2, 2);
+  await cluster.offer(8, 12);
+  const refusals = cluster.outcomes.filter((outcome) => outcome.status === 'refused');
+  expect(refusals.length).toBeGreaterThan(1000);
+  expect(refusals.filter(({ retryAfterMs }) => !(retryAfterMs! >= 500 && retryAfterMs! <= 6000))).toEqual([]);
+
+  await cluster.offer(3, 1);
+  cluster.outcomes.length = 0;
+  await cluster.offer(3, 3);
+  expect(cluster.count('refused')).toBe(0);
+});
+
+const SUBMIT = 5;
+const ASK_TURN = 6;
+
+/** The gateway answers, but the view has stood still for two seconds. */
+async function standingView() {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const outcomes: Outcome<unknown>[] = [];
+  const pass = async (ms: number, eachStep = () => {}) => {
+    for (let left = ms; left > 0; left -= STEP_MS) {
+      eachStep();
+      await vi.advanceTimersByTimeAsync(STEP_MS);
+      await gateway.pulse();
+    }
+  };
+  await pass(2000);
+  return {
+    gateway,
+    hawser,
+    yard,
+    outcomes,
+    pass,
+    sent: (kind: number) => gateway.packets.filter((packet) => packet[0] === kind).length,
+    rewrite(key?: string) {
+      const id = hawser.newTransactionId();
+      void hawser
+        .tryTransact((tx) => yard.put(tx, key ?? id, `${yard.get(tx, key ?? id)}!`), { id })
+        .then((outcome) => outcomes.push(outcome));
+      return id;
+    },
+  };
+}
+
+test('while the view stands still, only a few calls that read and write are sent, and blind writes go on', async () => {
+  const { gateway, hawser, yard, pass, rewrite, sent } = await standingView();
+  let bodies = 0;
+  const body = (tx: Transaction) => (bodies++, yard.put(tx, tx.id, `${yard.get(tx, tx.id)}!`));
+  for (let i = 0; i < 4; i++) rewrite();
+  await pass(STEP_MS);
+  const packetsBefore = sent(SUBMIT);
+
+  for (let i = 0; i < 100; i++) void hawser.tryTransact(body);
+  await pass(STEP_MS);
+  expect(sent(SUBMIT)).toBe(packetsBefore);
+
+  void hawser.tryTransact((tx) => yard.put(tx, 'blind', 'x'));
+  await pass(STEP_MS);
+  expect(sent(SUBMIT)).toBe(packetsBefore + 1);
+
+  await gateway.endFrame(200);
+  expect(bodies).toBe(200);
+  expect(sent(SUBMIT)).toBeGreaterThan(packetsBefore + 1);
+});
+
+test('a loser asks for its turn only once the view moves', async () => {
+  const { gateway, pass, rewrite, sent } = await standingView();
+  await gateway.deny(rewrite('slot'), 'slot', 7);
+  await pass(1000);
+  expect(sent(ASK_TURN)).toBe(0);
+
+  await gateway.endFrame(200);
+  expect(sent(ASK_TURN)).toBe(1);
+});
+
+test('a long standstill leaves no pile of calls to work off', async () => {
+  const { outcomes, pass, rewrite } = await standingView();
+  await pass(8000, () => [rewrite(), rewrite()]);
+
+  expect(800 - outcomes.length).toBeLessThan(50);
+  expect(new Set(outcomes.map((outcome) => 'reason' in outcome && outcome.reason))).toEqual(new Set(['staleView']));
+});
+
+test('an object that is wanted too often refuses its own line in good time', async () => {
+  const { gateway, outcomes, pass, rewrite } = await standingView();
+  for (let time = 200; time < 600; time++) {
+    await gateway.endFrame(time);
+    await gateway.deny(rewrite('hot'), 'hot', 7);
+    await pass(STEP_MS);
+  }
+
+  expect(outcomes.length).toBeGreaterThan(300);
+  expect(outcomes[0]).toMatchObject({ reason: 'overloaded', message: expect.stringContaining('slots/hot') });
 });

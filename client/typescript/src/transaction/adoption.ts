@@ -4,9 +4,6 @@ import type { TransactionId } from '../wire/id.js';
 import type { Calls } from './calls.js';
 import type { Waiter } from './waiter.js';
 
-/** An adopter numbers its attempts on from this, so that none has the name of one of the minter's. */
-export const ADOPTED_BASE = 2 ** 30;
-
 /** Gets the sole use of an id that another process minted, or says why not. */
 export async function adopt(calls: Calls, id: TransactionId, waiter: Waiter): Promise<Refused | undefined> {
   const { connection, requests } = calls;

@@ -1,22 +1,22 @@
 import { refusalFor } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
-import { type Aborted, type AbortReason, type Outcome, type Refused, refused } from '../outcomes.js';
+import { type Aborted, type AbortReason, type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
+import { Attempts } from '../safety/attempts.js';
+import { TUNING } from '../tuning.js';
 import { describeKey } from '../values/collection-keys.js';
 import type { Attempt, Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Denial, Incoming } from '../wire/to-process.js';
-import { adopt, ADOPTED_BASE } from './adoption.js';
+import type { Pass, Standing } from './admission.js';
+import { adopt } from './adoption.js';
 import type { Calls } from './calls.js';
 import { type Answer, Delivery } from './delivery.js';
-import type { Place } from './door.js';
 import { Draft, type Transaction } from './draft.js';
 import type { QueuePlace } from './kept-places.js';
 import type { Ticket } from './lines.js';
 import { Turn } from './turn.js';
 import { Waiter } from './waiter.js';
 
-/** An attempt that is sent later than this before the deadline would too often end as unknown. */
-const LAST_SEND_MARGIN_MS = 250;
 const BYTES_PER_MS = 10_000;
 /** An attempt that loses, a turn, and a second attempt. */
 const ROUND_TRIPS_FOR_A_RERUN = 3;
@@ -30,14 +30,16 @@ export class Call<T> {
   readonly earliestTime: number;
   readonly waiter: Waiter;
 
+  readonly #attempts = new Attempts();
   readonly #turn: Turn;
   readonly #lastSendAtMs: number;
   #delivery: Delivery | undefined;
   #ticket: Ticket | undefined;
-  #place: Place | undefined;
+  #pass: Pass | undefined;
   #queuePlace: QueuePlace | undefined;
+  /** Why a queue has turned it away, if one has. */
+  #turnedAway: Refused | undefined;
   #runs = 0;
-  #attempts = 0;
   #longestRunMs = 0;
   #bodyMs = 0;
   /** What last held it up. */
@@ -52,39 +54,53 @@ export class Call<T> {
   ) {
     this.earliestTime = calls.views.latest.time;
     this.waiter = new Waiter(deadlineMs);
-    const marginMs = Math.min(deadlineMs / 10, LAST_SEND_MARGIN_MS);
+    const marginMs = Math.min(deadlineMs / 10, TUNING.lastSendMarginMs);
     this.#lastSendAtMs = performance.now() + deadlineMs - marginMs;
-    this.#turn = new Turn(calls.connection, id, label, this.#lastSendAtMs - marginMs);
+    this.#turn = new Turn(calls.connection, id, label, this.#lastSendAtMs - marginMs, calls.admission.viewStandsStill);
   }
 
   async outcome(mustAdopt: boolean, token: number): Promise<Outcome<T>> {
     try {
+      let outcome: Outcome<T> | undefined;
       if (mustAdopt) {
-        const refusal = await adopt(this.calls, this.id, this.waiter);
-        if (refusal) return refusal;
-        this.#attempts = ADOPTED_BASE;
+        outcome = await adopt(this.calls, this.id, this.waiter);
+        if (!outcome) this.#attempts.onIdAdopted();
       }
       // An attempt commits later than its snapshot, so a snapshot that has reached the token is all that the order takes.
-      if (!(this.calls.views.latest.time >= token)) {
-        const refusal = await this.#awaitToken(token);
-        if (refusal) return refusal;
+      if (!(this.calls.views.latest.time >= token)) outcome ??= await this.#awaitToken(token);
+      if (!outcome) {
+        const { connection, admission } = this.calls;
+        this.#pass = admission.enter(() => this.waiter.check());
+        if (this.#pass.standing === 'queued')
+          outcome = await this.#awaitRoom(() => (connection.takesCommits ? undefined : connection.refusal()));
       }
-      const place = (this.#place = this.calls.door.enter(() => this.waiter.check()));
-      if (place.standing === 'queued') {
-        const refusal = await this.#awaitRoom(place);
-        if (refusal) return refusal;
-      }
-      for (;;) {
-        const outcome = await this.#runOnce();
-        if (!outcome) continue;
-        if (this.#queuePlace) this.calls.places.onEnded(this.#queuePlace, outcome, this.#turn.wasEverGranted);
-        return outcome;
-      }
+      while (!outcome) outcome = await this.#runOnce();
+      if (this.#queuePlace) this.calls.places.onEnded(this.#queuePlace, outcome, this.#turn.wasEverGranted);
+      this.#attempts.onReported(outcome.status);
+      return outcome;
     } finally {
       this.#standAside();
-      this.#place?.become('aside');
+      this.#pass?.become('aside');
       this.waiter.expire();
     }
+  }
+
+  /** Ends the wait of a call whose queue is predicted to outlast its deadline. */
+  refuseIfHopeless(): void {
+    const { calls } = this;
+    if (this.#pass?.standing === 'queued' && calls.admission.refuses(this.deadlineMs)) {
+      this.#turnedAway = calls.refusalByAdmission();
+      this.#pass.become('aside');
+      return;
+    }
+    const retryAfterMs = this.#ticket?.retryAfterMsIfRefused(this.deadlineMs);
+    if (retryAfterMs === undefined) return;
+    const key = this.#setback.status === 'aborted' ? this.#setback.conflict?.key : undefined;
+    const cause = `Transactions on ${key ?? 'one object'} are started faster than they can take turns.`;
+    this.#turnedAway = calls.admission.viewStandsStill()
+      ? calls.staleView()
+      : refusedFor(retryAfterMs, 'overloaded', cause);
+    this.#standAside();
   }
 
   onMessage(message: Answer | Incoming<'turnGranted'>): void {
@@ -100,7 +116,8 @@ export class Call<T> {
   }
 
   onView(): void {
-    if (this.#place?.standing !== 'queued') this.waiter.check();
+    this.#turn.sendIfDue();
+    if (this.#pass?.standing !== 'queued') this.waiter.check();
   }
 
   onTick(): void {
@@ -119,12 +136,11 @@ export class Call<T> {
     );
   }
 
-  async #awaitRoom(place: Place): Promise<Outcome<T> | undefined> {
-    const { connection } = this.calls;
-    this.#setback = refused('overloaded', 'It waited too long to be sent. Slow down, and try again.');
-    await this.waiter.until(() => place.standing !== 'queued' || !connection.takesCommits);
-    if (!connection.takesCommits) return connection.refusal();
-    return place.standing === 'inFlight' ? undefined : this.#outOfTime();
+  async #awaitRoom(refusal: () => Refused | undefined): Step<T> {
+    const isQueued = () => this.#pass?.standing === 'queued';
+    if (this.#setback.status === 'refused') this.#setback = this.calls.overloaded('It waited too long to be sent.');
+    await this.waiter.until(() => !isQueued() || refusal());
+    return this.#turnedAway ?? refusal() ?? (isQueued() ? this.calls.refusalByAdmission() : undefined);
   }
 
   /** Nothing is awaited between taking the snapshot and sending, so an attempt is as fresh as it can be. */
@@ -148,20 +164,34 @@ export class Call<T> {
       this.#setback = refused('unavailable', 'The cluster did not answer by the deadline.');
       return this.#wait('inFlight', () => connection.isUp || this.#refusal(draft, parts));
     }
+    const readsAndWrites = parts.some(({ reads }) => reads.length > 0) && parts.some(({ writes }) => writes.length > 0);
+    if (readsAndWrites && this.#turn.state !== 'held' && this.calls.admission.holdsBackForView(1)) {
+      this.#ticket?.leave();
+      this.#ticket = undefined;
+      this.#pass?.become('queued');
+      return this.#awaitRoom(() => this.#refusal(draft, parts));
+    }
     return this.#submit(draft, parts, result.value);
   }
 
   async #submit(draft: Draft, parts: Part[], value: T): Step<T> {
     const { calls, id } = this;
     const heardThrough = calls.heardThrough(id);
-    const attempt = { id, number: ++this.#attempts, rank: this.#turn.rank, snapshot: draft.time, heardThrough, parts };
-    const delivery = new Delivery(calls.connection, attempt);
+    const attempt = {
+      id,
+      number: this.#attempts.nextNumber,
+      rank: this.#turn.rank,
+      snapshot: draft.time,
+      heardThrough,
+      parts,
+    };
+    const delivery = new Delivery(calls.connection, this.#attempts, attempt);
     const unsendable = delivery.oversize() ?? calls.retain(delivery.message.length);
     if (unsendable) return unsendable;
 
     this.#delivery = delivery;
     this.#turn.onSubmit();
-    delivery.send();
+    delivery.start();
     // A large attempt is slow without any queue.
     const sentMs = performance.now() + delivery.message.length / BYTES_PER_MS;
     await this.waiter.until(() => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)));
@@ -172,16 +202,18 @@ export class Call<T> {
     switch (answer?.kind) {
       case 'committed': {
         const isVisible = await this.#awaitVisible(answer.time, draft, parts);
-        if (!delivery.writesNothing) calls.door.onBack(Math.min(sentMs, performance.now()));
+        if (isVisible) calls.admission.onBack(Math.min(sentMs, performance.now()));
         return this.#committed(value, answer.time, isVisible);
       }
       case 'denied':
         this.#turn.rank ||= answer.rank;
         return this.#onDenied(draft, attempt, answer.denial);
       case 'refused':
-        return refusalFor(answer.problem);
+        return answer.problem.code === 'overloaded'
+          ? calls.overloaded(`${answer.problem.text}.`)
+          : refusalFor(answer.problem);
       case undefined:
-        if (!delivery.writesNothing) return { status: 'unknown', id };
+        if (this.#attempts.isOutcomeUnknown) return { status: 'unknown', id };
         return this.#refusal(draft, parts) ?? refused('unavailable', 'The cluster did not answer by the deadline.');
     }
   }
@@ -227,11 +259,6 @@ export class Call<T> {
     const isRefused = () => this.#refusal(draft, lost.parts);
     if (!this.#ticket && denial.share !== 0) {
       const ticket = (this.#ticket = this.calls.lines.join(denial.share, denial.key, () => this.waiter.check()));
-      if (!ticket)
-        return refused(
-          'overloaded',
-          `Transactions on ${describeKey(denial.key)} are started faster than they can take turns.`,
-        );
       if (!ticket.isFirst) {
         // Its rank would put it ahead of other processes, which wait at the leader while this one has its turn.
         this.#turn.end();
@@ -274,10 +301,11 @@ export class Call<T> {
     return isVisible();
   }
 
-  async #wait(standing: Parameters<Place['become']>[0], condition: () => unknown): Step<T> {
-    this.#place?.become(standing);
-    const isMet = await this.waiter.until(condition);
-    this.#place?.become('inFlight');
+  async #wait(standing: Standing, condition: () => unknown): Step<T> {
+    this.#pass?.become(standing);
+    const isMet = await this.waiter.until(() => this.#turnedAway || condition());
+    if (this.#turnedAway) return this.#turnedAway;
+    this.#pass?.become('inFlight');
     return isMet || this.calls.connection.state === 'closed' ? undefined : this.#outOfTime();
   }
 
@@ -292,9 +320,7 @@ export class Call<T> {
     if (reason !== 'nothingChanged' && ROUND_TRIPS_FOR_A_RERUN * roundTripMs > this.deadlineMs) {
       return refused('slowLink', tookTooLong('A round trip to the gateway takes', roundTripMs));
     }
-    if (!this.calls.isViewStale) return this.#setback;
-    const advice = 'The group of some open share may be down, or the link may not carry all changes.';
-    return refused('staleView', `The view is ${Math.round(this.calls.views.latest.ageMs)} ms old. ${advice}`);
+    return this.calls.isViewStale ? this.calls.staleView() : this.#setback;
   }
 
   /** Lets go of all that others could be waiting for. */

@@ -1,21 +1,20 @@
 import type { Connection } from '../connection/connection.js';
 import type { Requests } from '../connection/requests.js';
-import { type Outcome, type Refused, refused } from '../outcomes.js';
+import { type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
+import { TUNING } from '../tuning.js';
 import type { Views } from '../view/views.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
+import { Admission } from './admission.js';
 import { Call } from './call.js';
 import type { Answer } from './delivery.js';
 import type { Transaction } from './draft.js';
-import { Door } from './door.js';
 import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
-/** A healthy view is vouched for four times a second. */
-const STALE_VIEW_MS = 1000;
 const MAX_LABEL_LENGTH = 60;
 
 export interface TransactionOptions {
@@ -31,13 +30,14 @@ export interface TransactionOptions {
 
 /** The transactions in progress. */
 export class Calls {
-  readonly door = new Door(() => this.#byId.size);
-  readonly lines = new Lines(this.door);
+  readonly admission = new Admission(() => this.#isLongWithoutNews(performance.now() - this.#viewMoved.atMs));
+  readonly lines = new Lines(this.admission);
   readonly places = new KeptPlaces();
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();
   #unansweredBytes = 0;
+  #viewMoved = { time: 0, atMs: performance.now() };
   /** The latest commit for which a call has waited in vain to see it in the view. */
   #overdueCommitTime = 0;
 
@@ -52,11 +52,9 @@ export class Calls {
     body: (tx: Transaction) => T,
     options: TransactionOptions & { deadlineMs: number },
   ): Promise<Outcome<T>> {
-    if (this.#byId.size >= MAX_CALLS)
-      return refused('overloaded', `${MAX_CALLS} transactions are in progress already.`);
-    if (this.door.isFull) {
-      return refused('overloaded', 'Transactions are started faster than the cluster commits them. Slow down.');
-    }
+    if (this.#byId.size >= MAX_CALLS) return this.overloaded(`${MAX_CALLS} transactions are in progress already.`);
+    this.admission.review();
+    if (this.admission.defersBodies && this.admission.refuses(options.deadlineMs)) return this.refusalByAdmission();
     if (options.id !== undefined && !this.ids.spend(options.id)) {
       return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
     }
@@ -77,7 +75,26 @@ export class Calls {
   /** Whether the view has stopped moving, or lags by more than the link's round trips explain. */
   get isViewStale(): boolean {
     const { ageMs, time } = this.views.latest;
-    return ageMs > STALE_VIEW_MS + 2 * this.connection.probes.roundTripMs || time < this.#overdueCommitTime;
+    return this.#isLongWithoutNews(ageMs) || time < this.#overdueCommitTime;
+  }
+
+  overloaded(cause: string): Refused {
+    return refusedFor(this.admission.retryAfterMs, 'overloaded', cause);
+  }
+
+  staleView(): Refused {
+    const advice = 'The group of some open share may be down, or the link may not carry all changes.';
+    return refusedFor(
+      TUNING.staleViewMs,
+      'staleView',
+      `The view is ${Math.round(this.views.latest.ageMs)} ms old. ${advice}`,
+    );
+  }
+
+  /** Refuses a call that cannot get through the process's queue in time. */
+  refusalByAdmission(): Refused {
+    if (this.admission.viewStandsStill()) return this.staleView();
+    return this.overloaded('Transactions are started faster than the cluster commits them.');
   }
 
   /** Returns a time up to which this process has heard of every commit of the id's origin. */
@@ -89,7 +106,7 @@ export class Calls {
   /** Makes room for an attempt's bytes until `release`, or says that there is none. */
   retain(bytes: number): Refused | undefined {
     if (this.#unansweredBytes + bytes > MAX_UNANSWERED_BYTES) {
-      return refused('overloaded', 'Too many bytes of earlier transactions are still unanswered.');
+      return this.overloaded('Too many bytes of earlier transactions are still unanswered.');
     }
     this.#unansweredBytes += bytes;
     return undefined;
@@ -108,13 +125,25 @@ export class Calls {
   }
 
   onView(): void {
+    const { time, ageMs } = this.views.latest;
+    const newsAtMs = performance.now() - (time > this.#viewMoved.time ? 0 : ageMs);
+    this.#viewMoved = { time, atMs: Math.max(this.#viewMoved.atMs, newsAtMs) };
+    this.admission.review();
     for (const call of this.#byId.values()) call.onView();
   }
 
   onTick(): void {
+    this.admission.review();
+    // The youngest are refused first, as if they had been when they came.
+    for (const call of [...this.#byId.values()].reverse()) call.refuseIfHopeless();
     for (const call of this.#byId.values()) {
       if (this.connection.state === 'closed') call.waiter.expire();
       else call.onTick();
     }
+  }
+
+  /** Tells whether a healthy view would have had news in so long, on this process's link. */
+  #isLongWithoutNews(ms: number): boolean {
+    return ms > TUNING.staleViewMs + 2 * this.connection.probes.roundTripMs;
   }
 }

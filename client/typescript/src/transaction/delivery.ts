@@ -1,6 +1,7 @@
 import type { Connection } from '../connection/connection.js';
 import { MAX_OBJECT_BYTES } from '../kernel/fields.js';
 import { type Refused, refused } from '../outcomes.js';
+import type { Attempts } from '../safety/attempts.js';
 import { describeKey } from '../values/collection-keys.js';
 import type { Attempt } from '../wire/attempt.js';
 import { encode } from '../wire/to-gateway.js';
@@ -18,11 +19,11 @@ export class Delivery {
   readonly message: Uint8Array;
   readonly writesNothing: boolean;
 
-  #copiesSent = 0;
   #isDueAgain = false;
 
   constructor(
     private readonly connection: Connection,
+    private readonly attempts: Attempts,
     readonly attempt: Attempt,
   ) {
     this.message = encode({ kind: 'submit', attempt });
@@ -47,10 +48,15 @@ export class Delivery {
     return large && refused('tooLarge', `${describeKey(large.key)} has over 1 MiB. Split it into several objects.`);
   }
 
+  start(): void {
+    this.attempts.open(this.attempt.number, !this.writesNothing);
+    this.send();
+  }
+
   send(): void {
     if (this.answer || !this.connection.isUp) return;
     this.#isDueAgain = false;
-    this.#copiesSent++;
+    this.attempts.beforeSendingCopy();
     this.connection.send(this.message);
   }
 
@@ -59,9 +65,8 @@ export class Delivery {
   }
 
   onAnswer(answer: Answer): void {
-    if (this.answer || answer.number !== this.attempt.number) return;
-    // A refusal speaks only for its own copy, and an earlier one may have got through.
-    if (answer.kind === 'refused' && this.#copiesSent > 1 && !this.writesNothing) this.#isDueAgain = true;
+    if (this.answer || !this.attempts.onAnswer(answer.kind, answer.number)) return;
+    if (this.attempts.isOutcomeUnknown) this.#isDueAgain = true;
     else this.answer = answer;
   }
 }

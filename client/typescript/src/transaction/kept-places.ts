@@ -10,7 +10,7 @@ const MAX_PLACES = 1024;
 /** A place in the leaders' queues. */
 export interface QueuePlace {
   /** Names what the call queues for. */
-  readonly wish: string;
+  readonly queue: string;
   readonly rank: bigint;
   /** Whether an earlier call has had a turn in this place, and made no commit of it. */
   readonly hasWastedTurn: boolean;
@@ -21,14 +21,14 @@ export interface QueuePlace {
  * round of a queue outlasts the deadline, a process that began at the back each time would never reach the front.
  */
 export class KeptPlaces {
-  readonly #byWish = new Map<string, QueuePlace>();
+  readonly #byQueue = new Map<string, QueuePlace>();
 
   /** Returns the place that was kept for such a loser, or else a new one at its own rank. */
   take(lost: Attempt, denial: Denial, rank: bigint): QueuePlace {
-    const wish = wishOf(lost, denial);
-    const kept = this.#byWish.get(wish);
-    this.#byWish.delete(wish);
-    return kept && kept.rank < rank ? kept : { wish, rank, hasWastedTurn: false };
+    const queue = queueNameOf(lost, denial);
+    const kept = this.#byQueue.get(queue);
+    this.#byQueue.delete(queue);
+    return kept && kept.rank < rank ? kept : { queue, rank, hasWastedTurn: false };
   }
 
   /** Keeps the place of a call that has ended, unless it has been served. */
@@ -37,10 +37,10 @@ export class KeptPlaces {
     // A turn can come too late to be used, so one is forgiven. A body that is too slow for its deadline would else
     // stay at the front, and waste every turn there is.
     if (isServed || (hadTurn && place.hasWastedTurn)) return;
-    const other = this.#byWish.get(place.wish);
+    const other = this.#byQueue.get(place.queue);
     if (other && other.rank <= place.rank) return;
-    this.#byWish.set(place.wish, { ...place, hasWastedTurn: hadTurn || place.hasWastedTurn });
-    if (this.#byWish.size > MAX_PLACES) this.#byWish.delete(this.#byWish.keys().next().value!);
+    this.#byQueue.set(place.queue, { ...place, hasWastedTurn: hadTurn || place.hasWastedTurn });
+    if (this.#byQueue.size > MAX_PLACES) this.#byQueue.delete(this.#byQueue.keys().next().value!);
   }
 }
 
@@ -48,7 +48,7 @@ export class KeptPlaces {
  * The mode keeps readers from using up the places of writers. A range is named by its end, since that of an append starts
  * at each call's own snapshot.
  */
-function wishOf(lost: Attempt, { share, key }: Denial): string {
+function queueNameOf(lost: Attempt, { share, key }: Denial): string {
   const onKey = claimsOf(lost).filter((claim) => claim.share === share && contains(claim.span, key));
   const main = onKey.find(({ mode }) => mode !== 'read') ?? onKey[0];
   return `${share}:${main?.mode ?? 'read'}:${rangeOf(main?.span ?? key).to}`;

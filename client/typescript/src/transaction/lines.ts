@@ -1,49 +1,53 @@
-import { Backlog, type Traffic } from './backlog.js';
-
-/** A shorter line is never full. */
-const LEAST_LIMIT = 4;
-/** A key's rate falls steeply in a failover, and what piles up then is soon worked off. */
-const TOLERATED_MS = 4000;
+import { TUNING } from '../tuning.js';
+import type { Admission } from './admission.js';
+import { WaitForecast } from './wait-forecast.js';
 
 /** A place in a line. */
 export interface Ticket {
   readonly isFirst: boolean;
+  /** Returns after how long to try again, if the line refuses a call with such a deadline. */
+  retryAfterMsIfRefused(deadlineMs: number): number | undefined;
   leave(): void;
 }
 
 /**
  * Lines up the transactions of this process that lost on the same key, so that only one at a time queues at the
- * leader. A transaction stands in at most one line, so lines cannot deadlock.
+ * leader. A transaction stands in at most one line, so lines cannot deadlock. Each line refuses for itself, so an object that is
+ * wanted faster than it can be had costs only its own transactions a refusal.
  */
 export class Lines {
-  readonly #byKey = new Map<string, { line: Set<() => void>; backlog: Backlog }>();
+  readonly #byKey = new Map<string, { members: Set<() => void>; forecast: WaitForecast }>();
 
-  constructor(private readonly traffic: Traffic) {}
+  constructor(private readonly admission: Admission) {}
 
-  /** Returns nothing if the line grows faster than it moves. */
-  join(share: number, key: string, onFirst: () => void): Ticket | undefined {
+  join(share: number, key: string, onFirst: () => void): Ticket {
     const name = `${share}:${key}`;
-    const { line, backlog } = this.#byKey.get(name) ?? {
-      line: new Set<() => void>(),
-      backlog: new Backlog(LEAST_LIMIT, this.traffic, TOLERATED_MS),
-    };
-    if (backlog.isFull) return undefined;
-    this.#byKey.set(name, { line, backlog });
-    const leaveBacklog = backlog.join();
+    const line = this.#byKey.get(name) ?? { members: new Set<() => void>(), forecast: new WaitForecast(0) };
+    const { members, forecast } = line;
+    this.#byKey.set(name, line);
     const promote = () => {
       ticket.isFirst = true;
+      forecast.onServed();
       onFirst();
     };
     const ticket = {
-      isFirst: line.size === 0,
+      isFirst: members.size === 0,
+      retryAfterMsIfRefused: (deadlineMs: number) => {
+        const waiting = members.size - 1;
+        forecast.advance(waiting);
+        if (ticket.isFirst || waiting <= TUNING.leastInFlight) return undefined;
+        // A line moves by one call with each commit, which is slow for as long as the whole process is held up.
+        if (forecast.predictedWaitMs(waiting, 1 / this.admission.idleMs) <= deadlineMs) return undefined;
+        forecast.onRefused();
+        return forecast.retryAfterMs(waiting);
+      },
       leave: () => {
-        line.delete(promote);
-        leaveBacklog();
-        if (line.size === 0) this.#byKey.delete(name);
-        else if (ticket.isFirst) line.values().next().value!();
+        members.delete(promote);
+        if (members.size === 0) this.#byKey.delete(name);
+        else if (ticket.isFirst) members.values().next().value!();
       },
     };
-    line.add(promote);
+    members.add(promote);
     return ticket;
   }
 }

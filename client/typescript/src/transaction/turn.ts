@@ -1,19 +1,18 @@
 import type { Connection } from '../connection/connection.js';
 import { contains } from '../kernel/keys.js';
+import { TUNING } from '../tuning.js';
 import type { Attempt, Claim } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Denial, Incoming } from '../wire/to-process.js';
 import { claimsOf, condensed } from './claims.js';
 
-const LEAST_LEASE_MS = 50;
-const LONGEST_LEASE_MS = 10_000;
 const LONGEST_PATIENCE_MS = 365 * 24 * 3_600_000;
 
 /** What a transaction that has lost asks the leaders for: which keys, and for how long. */
 export class Turn {
   /** Its place in every leader's queue. It is 0 until a gateway has given one. */
   rank = 0n;
-  state: 'none' | 'asked' | 'held' = 'none';
+  state: 'none' | 'due' | 'asked' | 'held' = 'none';
   wasEverGranted = false;
 
   /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
@@ -29,6 +28,7 @@ export class Turn {
     private readonly label: string,
     /** Leaders pass it over after this, when it could no longer use a turn. */
     private readonly waitsUntilMs: number,
+    private readonly viewStandsStill: () => boolean,
   ) {}
 
   ask(lost: Attempt, { share, key }: Denial, runMs: number): void {
@@ -39,8 +39,9 @@ export class Turn {
     const stillUsed = this.#lostOn.filter((claim) => lost.parts.some((part) => part.share === claim.share));
     this.#lostOn = condensed([...stillUsed, ...blamed]);
     this.#claims = condensed([...used, ...this.#lostOn]);
-    this.#neededMs = LEAST_LEASE_MS + 2 * (runMs + this.connection.probes.roundTripMs);
-    this.#send();
+    this.#neededMs = TUNING.leastLeaseMs + 2 * (runMs + this.connection.probes.roundTripMs);
+    this.state = 'due';
+    this.sendIfDue();
   }
 
   onGranted({ turn, rank }: Incoming<'turnGranted'>): void {
@@ -57,11 +58,17 @@ export class Turn {
   }
 
   onWelcome(): void {
-    if (this.state === 'asked') this.#send();
+    if (this.state === 'asked') this.state = 'due';
+    this.sendIfDue();
+  }
+
+  /** A turn cannot be used before the view moves, and would hold others off until then. So the request waits, at its rank. */
+  sendIfDue(): void {
+    if (this.state === 'due' && !this.viewStandsStill()) this.#send();
   }
 
   end(): void {
-    if (this.state !== 'none') this.connection.send({ kind: 'endTurn', id: this.id });
+    if (this.state === 'asked' || this.state === 'held') this.connection.send({ kind: 'endTurn', id: this.id });
     this.state = 'none';
     this.rank = 0n;
   }
@@ -69,7 +76,7 @@ export class Turn {
   #send(): void {
     this.state = 'asked';
     // Losing under a turn means that the lease was too short.
-    const leaseMicros = Math.ceil(1000 * Math.min(this.#neededMs * 2 ** this.#turnsUsed, LONGEST_LEASE_MS));
+    const leaseMicros = Math.ceil(1000 * Math.min(this.#neededMs * 2 ** this.#turnsUsed, TUNING.longestLeaseMs));
     const { id, rank, label } = this;
     const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - performance.now()), LONGEST_PATIENCE_MS);
     const terms = { rank, leaseMicros, patienceMicros: Math.floor(1000 * patienceMs) };

@@ -1,0 +1,100 @@
+import { TUNING } from '../tuning.js';
+import { Limiter, type Load } from './limiter.js';
+import { WaitForecast } from './wait-forecast.js';
+
+/** How a call counts against the limit. One that is `aside` waits for something that costs the cluster nothing. */
+export type Standing = keyof Load | 'queued' | 'aside';
+
+/** One call's standing with the admission. */
+export interface Pass {
+  readonly standing: Standing;
+  become(standing: Standing): void;
+}
+
+/**
+ * Lets calls begin while the limiter has room. The others queue before their bodies run, with no snapshot to go stale, and are
+ * refused by the rule of `WaitForecast`. Work that has been let in is finished ahead of new work.
+ *
+ * While the view stands still, calls that read and write would only lose, ask for turns that they cannot use, and so hold off
+ * others. Only a few of them are then in flight, and the rest queue.
+ */
+export class Admission {
+  readonly #forecast = new WaitForecast(0);
+  readonly #limiter = new Limiter(this.#forecast);
+  readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
+  /** Oldest first, each with what tells it that it has been let in. */
+  readonly #queue = new Map<Pass, () => void>();
+  #isLettingIn = false;
+
+  constructor(readonly viewStandsStill: () => boolean) {}
+
+  get idleMs(): number {
+    return this.#limiter.idleMs;
+  }
+
+  get retryAfterMs(): number {
+    return this.#forecast.retryAfterMs(this.#queue.size);
+  }
+
+  /** Whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need a fresh one. */
+  get defersBodies(): boolean {
+    return !this.#limiter.hasRoom(this.#load) || (this.#queue.size > 0 && !this.viewStandsStill());
+  }
+
+  /** Brings the forecast up to date, and lets in those for whom there is room. */
+  review(): void {
+    this.#forecast.advance(this.#queue.size + this.#load.inFlight);
+    this.#letIn();
+  }
+
+  /** Tells whether a call with such a deadline is refused, and if so counts it. A queue no longer than the floor keeps the cluster busy. */
+  refuses(deadlineMs: number): boolean {
+    const waiting = this.#queue.size;
+    const hopedPerMs = this.#limiter.limit / TUNING.queueingMs;
+    const refuses = waiting > this.#limiter.floor && this.#forecast.predictedWaitMs(waiting, hopedPerMs) > deadlineMs;
+    if (refuses) this.#forecast.onRefused();
+    return refuses;
+  }
+
+  /** Tells whether calls that need a fresh view must wait, with so many of the calls in flight left out of the count. */
+  holdsBackForView(leftOut: number): boolean {
+    return this.#load.inFlight - leftOut >= TUNING.leastInFlight && this.viewStandsStill();
+  }
+
+  /** Lets a call in or queues it. It is called back whenever it is let in from the queue. */
+  enter(onLetIn: () => void): Pass {
+    const pass = {
+      standing: 'aside' as Standing,
+      become: (standing: Standing) => {
+        this.#queue.delete(pass);
+        this.#count(pass.standing, -1);
+        this.#count((pass.standing = standing), 1);
+        if (standing === 'queued') this.#queue.set(pass, onLetIn);
+        this.#letIn();
+      },
+    };
+    pass.become(this.defersBodies ? 'queued' : 'inFlight');
+    return pass;
+  }
+
+  /** Notes that an attempt which was sent then has committed and come back in the view. */
+  onBack(sentMs: number): void {
+    this.#forecast.onServed();
+    this.#limiter.onBack(sentMs, performance.now(), this.#load);
+  }
+
+  #count(standing: Standing, by: number): void {
+    if (standing === 'inFlight' || standing === 'awaitingTurns') this.#load[standing] += by;
+  }
+
+  #letIn(): void {
+    if (this.#isLettingIn) return;
+    this.#isLettingIn = true;
+    for (const [pass, onLetIn] of this.#queue) {
+      if (!this.#limiter.hasRoom(this.#load) || this.holdsBackForView(0)) break;
+      pass.become('inFlight');
+      onLetIn();
+    }
+    this.#isLettingIn = false;
+  }
+}

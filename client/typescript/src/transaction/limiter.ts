@@ -1,0 +1,84 @@
+import { TUNING } from '../tuning.js';
+import type { WaitForecast } from './wait-forecast.js';
+
+/** Below 1, so that some attempts are quick whenever the delay is only a queue. */
+const FLOOR = 0.75;
+/** The cost of a wider limit shows a second later, as calls that await turns, so a large step would overshoot. */
+const GROWTH_PER_ROUND = 1 / 32;
+/** Calls that await turns take up no more of the limit. The rest is for new work, which may not need their keys. */
+const MOST_FOR_TURNS = 0.75;
+
+/** How many calls are under way, by what they wait for. */
+export interface Load {
+  inFlight: number;
+  awaitingTurns: number;
+}
+
+/**
+ * Decides how many attempts a process may have in flight, from how long they take to come back in its view. The limit creeps up while
+ * most are quick, and after two slow rounds it falls to its floor. The rules are those of the Java client's `Limiter`.
+ */
+export class Limiter {
+  #limit: number = TUNING.mostInFlight;
+  /** The shortest mean of any round, which is taken for the time that an attempt needs without queues. */
+  #idleMs: number | undefined;
+  #allSlowSinceMs = Infinity;
+  /** Attempts sent before then say nothing new. So a stall makes one slow round, however many it held up. */
+  #slowAtMs = -Infinity;
+  #lastRoundWasSlow = false;
+  #round: { startMs: number; samples: number; slowSamples: number; totalMs: number } | undefined;
+
+  constructor(private readonly forecast: WaitForecast) {}
+
+  get limit(): number {
+    return this.#limit;
+  }
+
+  /** A little less than carries the best recent rate. Without it, a busy process gives way to the quiet ones until it has nothing. */
+  get floor(): number {
+    const carried = Math.floor(FLOOR * this.forecast.capacityPerMs * this.#allowedMs);
+    return Math.max(TUNING.leastInFlight, Math.min(carried, TUNING.mostInFlight));
+  }
+
+  /** How long attempts take when nothing queues. Until that is known, it is an optimistic guess. */
+  get idleMs(): number {
+    return this.#idleMs ?? TUNING.queueingMs;
+  }
+
+  hasRoom({ inFlight, awaitingTurns }: Load): boolean {
+    return inFlight + Math.min(awaitingTurns, Math.floor(MOST_FOR_TURNS * this.#limit)) < this.#limit;
+  }
+
+  onBack(sentMs: number, nowMs: number, load: Load): void {
+    const isSlow = nowMs - sentMs > this.#allowedMs;
+    this.#allSlowSinceMs = isSlow ? Math.min(this.#allSlowSinceMs, nowMs) : Infinity;
+    if (sentMs < this.#slowAtMs) return;
+    const round = (this.#round ??= { startMs: nowMs, samples: 0, slowSamples: 0, totalMs: 0 });
+    round.samples++;
+    round.totalMs += nowMs - sentMs;
+    if (isSlow) round.slowSamples++;
+    if (nowMs - round.startMs < TUNING.queueingMs) return;
+    this.#round = undefined;
+    this.#endRound(round.slowSamples > round.samples / 2, round.totalMs / round.samples, nowMs, load);
+  }
+
+  get #allowedMs(): number {
+    return 2 * (this.#idleMs ?? TUNING.slowSpellMs) + TUNING.queueingMs;
+  }
+
+  #endRound(wasSlow: boolean, meanMs: number, nowMs: number, { awaitingTurns }: Load): void {
+    // If the floor has had time to follow any loss of capacity, and still no attempt is quick, the way has become longer.
+    const wayIsLonger = nowMs - this.#allSlowSinceMs > TUNING.slowSpellMs + TUNING.staleViewMs;
+    this.#idleMs = wayIsLonger ? meanMs : Math.min(this.#idleMs ?? meanMs, meanMs);
+    // Each turn holds off younger attempts, which then ask for turns too. New work must not feed such a convoy.
+    const isConvoy = awaitingTurns > Math.max(TUNING.hotKeys, this.floor / 2);
+    if (isConvoy || (wasSlow && this.#lastRoundWasSlow)) {
+      this.#limit = this.floor;
+    } else if (!wasSlow) {
+      const grown = this.#limit + 1 + Math.floor(GROWTH_PER_ROUND * this.#limit);
+      this.#limit = Math.max(this.floor, Math.min(grown, TUNING.mostInFlight));
+    }
+    if (wasSlow) this.#slowAtMs = nowMs;
+    this.#lastRoundWasSlow = wasSlow;
+  }
+}

@@ -1,0 +1,84 @@
+import { TUNING } from '../tuning.js';
+
+/** The memory is cut into so many periods. */
+const PERIODS = 13;
+const PERIOD_MS = TUNING.slowSpellMs / PERIODS;
+/** A burst can span two periods. */
+const PERIODS_OF_A_TREND = 3;
+
+/**
+ * The one rule by which a queue refuses work: **a call is refused if its predicted wait passes its deadline.** The Java client and
+ * the gateways have the same rule, in `WaitForecast`, which gives the reasons.
+ *
+ * The wait is that of the queue and its *excess*, at the queue's *capacity*. The capacity is the best rate of any recent period, so
+ * a slow spell is not believed at once. The excess is how much more has arrived than that serves, since the work in hand began to
+ * grow. Nothing is refused while it does not grow.
+ */
+export class WaitForecast {
+  #servedInPeriods: number[] = [];
+  #mostServed = 0;
+  #period: { startMs: number; inHand: number; served: number; refused: number };
+  #growing = { periods: 0, arrived: 0 };
+  /** This takes in the present period, as far as it had got at the last advance. */
+  #sinceGrowing = { ms: 0, arrived: 0 };
+
+  constructor(inHand: number) {
+    this.#period = { startMs: performance.now(), inHand, served: 0, refused: 0 };
+  }
+
+  onServed(): void {
+    this.#period.served++;
+  }
+
+  onRefused(): void {
+    this.#period.refused++;
+  }
+
+  /** Brings the forecast up to date. Its owner calls this in each period while there is work, and before work resumes. */
+  advance(inHand: number): void {
+    const nowMs = performance.now();
+    const periods = Math.floor((nowMs - this.#period.startMs) / PERIOD_MS);
+    if (periods > 0) this.#endPeriods(periods, inHand);
+    this.#sinceGrowing = {
+      ms: this.#growing.periods * PERIOD_MS + nowMs - this.#period.startMs,
+      arrived: this.#growing.arrived + this.#period.served + this.#growthTo(inHand),
+    };
+  }
+
+  get capacityPerMs(): number {
+    return Math.max(this.#mostServed, this.#period.served) / PERIOD_MS;
+  }
+
+  /**
+   * Returns the wait that is predicted behind so many calls, or 0 if the queue is not overloaded. The hoped rate is assumed at
+   * least, until the queue has grown for as long as the memory reaches.
+   */
+  predictedWaitMs(waiting: number, hopedPerMs: number): number {
+    const { periods } = this.#growing;
+    if (periods < PERIODS_OF_A_TREND) return 0;
+    const perMs = Math.max(this.capacityPerMs, periods < PERIODS ? hopedPerMs : 0);
+    return (waiting + Math.max(0, this.#sinceGrowing.arrived - perMs * this.#sinceGrowing.ms)) / perMs;
+  }
+
+  /** Returns when a call that is refused now should be tried again: once those that wait are served, and the forecast is new. */
+  retryAfterMs(waiting: number): number {
+    return Math.round(Math.max(PERIOD_MS, Math.min(waiting && waiting / this.capacityPerMs, TUNING.slowSpellMs)));
+  }
+
+  #growthTo(inHand: number): number {
+    return inHand - this.#period.inHand + this.#period.refused;
+  }
+
+  #endPeriods(periods: number, inHand: number): void {
+    const { startMs, served } = this.#period;
+    const ended = Array<number>(Math.min(periods, PERIODS)).fill(served / periods);
+    this.#servedInPeriods = [...this.#servedInPeriods, ...ended].slice(-PERIODS);
+    this.#mostServed = Math.max(...this.#servedInPeriods);
+    const growth = this.#growthTo(inHand);
+    this.#growing =
+      growth > 0
+        ? { periods: this.#growing.periods + periods, arrived: this.#growing.arrived + served + growth }
+        : { periods: 0, arrived: 0 };
+    this.#period = { startMs: startMs + periods * PERIOD_MS, inHand, served: 0, refused: 0 };
+  }
+}

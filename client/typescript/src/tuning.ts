@@ -1,0 +1,22 @@
+/**
+ * The numbers that transactions are tuned by. They decide only when work waits or is refused, never what an answer says. Those
+ * that the Java client's `ClientTuning` also has are the same, so that both kinds of process get the same share of a busy cluster.
+ */
+export const TUNING = {
+  /** How long attempts may queue in the cluster, beyond twice the time that they take on an idle one. */
+  queueingMs: 120,
+  /** How long a view may go without news before it counts as stale. A healthy one has news four times a second. */
+  staleViewMs: 1000,
+  /** How long the cluster may be slow before that is believed to be its capacity. */
+  slowSpellMs: 6500,
+  /** So many attempts may always be in flight, and a queue of so many calls refuses nothing. */
+  leastInFlight: 4,
+  /** Just under what a gateway takes from one session by default, so that a burst waits here and is not refused. */
+  mostInFlight: 8000,
+  /** So many calls may await turns merely because some hot keys are behind, which holding back would not cure. */
+  hotKeys: 100,
+  /** An attempt that is sent later than this before the deadline would too often end as unknown. */
+  lastSendMarginMs: 250,
+  leastLeaseMs: 50,
+  longestLeaseMs: 10_000,
+} as const;
