@@ -1,5 +1,7 @@
 package dev.hawser;
 
+import org.jspecify.annotations.Nullable;
+
 /** Hears how each of a connection's transactions ended, for metrics and logs. See {@link HawserBuilder#onOutcome}. */
 @FunctionalInterface
 public interface OutcomeListener {
@@ -11,4 +13,12 @@ public interface OutcomeListener {
      * @param elapsedNanos from its start to its outcome, reruns included
      */
     void onOutcome(String label, Outcome<?> outcome, long elapsedNanos);
+
+    /**
+     * Is asked as a transaction starts whose options have no {@link StageListener}, and returns one if it wants to follow
+     * that transaction. Following a sample of them is cheap enough to leave on. The first listener that returns one gets it.
+     */
+    default @Nullable StageListener followStages(String label) {
+        return null;
+    }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** How one transaction is run. Immutable: start from {@link #DEFAULT} or {@link #labelled}, and keep what is returned. */
 public final class TransactionOptions {
     /** No label, the connection's deadline, a new id, and an outcome that waits for this process's view. */
-    public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null, 0);
+    public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null, 0, null);
 
     private static final int MAX_LABEL_LENGTH = 64;
 
@@ -17,6 +17,7 @@ public final class TransactionOptions {
     private final boolean awaitsView;
     private final @Nullable LongConsumer durableListener;
     private final long afterTime;
+    private final @Nullable StageListener stageListener;
 
     private TransactionOptions(
             String label,
@@ -24,13 +25,15 @@ public final class TransactionOptions {
             @Nullable TransactionId id,
             boolean awaitsView,
             @Nullable LongConsumer durableListener,
-            long afterTime) {
+            long afterTime,
+            @Nullable StageListener stageListener) {
         this.label = label;
         this.deadline = deadline;
         this.id = id;
         this.awaitsView = awaitsView;
         this.durableListener = durableListener;
         this.afterTime = afterTime;
+        this.stageListener = stageListener;
     }
 
     /** Returns the defaults with a short name for this kind of transaction, which conflicts and the status show. */
@@ -39,13 +42,19 @@ public final class TransactionOptions {
             throw new IllegalArgumentException(
                     "A label has at most " + MAX_LABEL_LENGTH + " characters. Shorten '" + label + "'.");
         }
-        return new TransactionOptions(label, null, null, true, null, 0);
+        return new TransactionOptions(label, null, null, true, null, 0, null);
     }
 
     /** Sets how long the transaction may take from its start, reruns included. */
     public TransactionOptions withDeadline(Duration deadline) {
         return new TransactionOptions(
-                label, HawserBuilder.requirePositive(deadline, "deadline"), id, awaitsView, durableListener, afterTime);
+                label,
+                HawserBuilder.requirePositive(deadline, "deadline"),
+                id,
+                awaitsView,
+                durableListener,
+                afterTime,
+                stageListener);
     }
 
     /**
@@ -57,7 +66,7 @@ public final class TransactionOptions {
      * {@link Hawser#resolve} takes an answer from every group.
      */
     public TransactionOptions withId(TransactionId id) {
-        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime);
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, stageListener);
     }
 
     /**
@@ -71,12 +80,13 @@ public final class TransactionOptions {
      *     that holds it. Of several tokens, the latest counts
      */
     public TransactionOptions after(long token) {
-        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, Math.max(afterTime, token));
+        return new TransactionOptions(
+                label, deadline, id, awaitsView, durableListener, Math.max(afterTime, token), stageListener);
     }
 
     /** Reports a commit as soon as it is durable. A local read straight afterwards may not show it yet. */
     public TransactionOptions untilDurable() {
-        return new TransactionOptions(label, deadline, id, false, durableListener, afterTime);
+        return new TransactionOptions(label, deadline, id, false, durableListener, afterTime, stageListener);
     }
 
     /**
@@ -84,7 +94,12 @@ public final class TransactionOptions {
      * connection's own thread, and must not block.
      */
     public TransactionOptions onDurable(LongConsumer listener) {
-        return new TransactionOptions(label, deadline, id, awaitsView, listener, afterTime);
+        return new TransactionOptions(label, deadline, id, awaitsView, listener, afterTime, stageListener);
+    }
+
+    /** Tells the listener how long the transaction spends in each of its stages. */
+    public TransactionOptions onStage(StageListener listener) {
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, listener);
     }
 
     /** Returns the label, which is empty if none was given. */
@@ -110,6 +125,11 @@ public final class TransactionOptions {
     /** Returns the time that the transaction is ordered after, or 0. */
     public long afterTime() {
         return afterTime;
+    }
+
+    /** Returns who is told of the stages, if anyone. */
+    public @Nullable StageListener stageListener() {
+        return stageListener;
     }
 
     /** Returns who is told of durability, if anyone. */

@@ -8,6 +8,7 @@ import dev.hawser.OutcomeListener;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
+import dev.hawser.StageListener;
 import dev.hawser.Subscription;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
@@ -139,7 +140,7 @@ public final class HawserClient implements Hawser {
             TransactionOptions options, Function<Transaction, T> body) {
         requireMayBlock();
         long startMicros = loop.nowMicros();
-        return reported(options, startMicros, engine.bodies.transact(options, body));
+        return reported(options, startMicros, engine.bodies.transact(followed(options), body));
     }
 
     @Override
@@ -149,7 +150,19 @@ public final class HawserClient implements Hawser {
             return engine.bodies.start(options, body);
         }
         long startMicros = loop.nowMicros();
-        return engine.bodies.start(options, body).thenApply(outcome -> reported(options, startMicros, outcome));
+        return engine.bodies
+                .start(followed(options), body)
+                .thenApply(outcome -> reported(options, startMicros, outcome));
+    }
+
+    private TransactionOptions followed(TransactionOptions options) {
+        for (int i = 0; i < outcomeListeners.size() && options.stageListener() == null; i++) {
+            StageListener follower = outcomeListeners.get(i).followStages(options.label());
+            if (follower != null) {
+                return options.onStage(follower);
+            }
+        }
+        return options;
     }
 
     private <T extends @Nullable Object> Outcome<T> reported(

@@ -5,12 +5,15 @@ import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
+import dev.hawser.StageListener;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.TimeGauge;
 import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures a connection.
@@ -18,11 +21,14 @@ import java.util.concurrent.TimeUnit;
  * <ul>
  *   <li>{@code hawser.client.transactions}: a timer, by {@code label} and {@code outcome};
  *   <li>{@code hawser.client.reruns}: a counter of runs after the first, by {@code label};
+ *   <li>{@code hawser.client.stages}: a timer of one transaction in eight, by {@code label} and {@code stage};
  *   <li>{@code hawser.client.snapshot.age}: how stale the newest snapshot may be;
  *   <li>{@code hawser.client.state}: 1 for the current {@code state}, and 0 for the others.
  * </ul>
  */
 public final class HawserMetrics implements OutcomeListener {
+    private static final int ONE_FOLLOWED_IN = 8;
+
     private final MeterRegistry registry;
     private final Tags tags;
 
@@ -57,6 +63,17 @@ public final class HawserMetrics implements OutcomeListener {
         registry.timer("hawser.client.transactions", labelled.and("outcome", kind))
                 .record(elapsedNanos, TimeUnit.NANOSECONDS);
         registry.counter("hawser.client.reruns", labelled).increment(Math.max(0, attempts(outcome) - 1));
+    }
+
+    @Override
+    public @Nullable StageListener followStages(String label) {
+        if (ThreadLocalRandom.current().nextInt(ONE_FOLLOWED_IN) != 0) {
+            return null;
+        }
+        return (stage, nanos) -> registry.timer(
+                        "hawser.client.stages",
+                        tags.and("label", label, "stage", stage.name().toLowerCase(Locale.ROOT)))
+                .record(nanos, TimeUnit.NANOSECONDS);
     }
 
     private static int attempts(Outcome<?> outcome) {

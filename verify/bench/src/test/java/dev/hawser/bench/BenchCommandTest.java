@@ -106,7 +106,7 @@ class BenchCommandTest {
         assertThat(report().get("visibleSamples").asInt()).isPositive();
         assertThat(report().at("/floor/fourHopMeanMs").asDouble()).isPositive();
         assertThat(report().at("/floor/idle/queuedP99Ms").asDouble()).isPositive();
-        for (String stage : List.of("leaderHolder", "leaderLog", "gatewayVotes")) {
+        for (String stage : List.of("sent", "leaderHolder", "leaderLog", "gatewayVotes")) {
             assertThat(report().at("/stages/rewrite/" + stage + "/meanMs").asDouble())
                     .as(stage)
                     .isPositive();

@@ -476,8 +476,8 @@ final class Call {
         } else if (stage.watchesView() || stage == Stage.AWAITING_TURN) {
             calls.unwatchView(this);
         }
+        timing.onNewStage(stage, next, options.stageListener());
         stage = next;
-        timing.onNewStage();
         wasLetIn |= next.isLetIn();
         setLoad(next.load());
         if (next == Stage.QUEUED) {

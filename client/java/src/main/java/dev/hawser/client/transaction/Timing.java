@@ -1,5 +1,11 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.StageListener;
+import dev.hawser.TransactionStage;
+import dev.hawser.client.threads.ListenerFailures;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** A call's deadline, and where its time has gone. */
 final class Timing {
     final long deadlineMicros;
@@ -21,8 +27,29 @@ final class Timing {
         deadlineMicros = stageSinceMicros + allowedMicros;
     }
 
-    void onNewStage() {
-        stageSinceMicros = calls.loop.nowMicros();
+    void onNewStage(Stage ended, Stage next, @Nullable StageListener listener) {
+        long nowMicros = calls.loop.nowMicros();
+        long tookMicros = inStageMicros(nowMicros);
+        stageSinceMicros = nowMicros;
+        try {
+            if (listener != null && ended != Stage.DONE) {
+                listener.onStageEnded(publicStage(ended, next), TimeUnit.MICROSECONDS.toNanos(tookMicros));
+            }
+        } catch (Throwable failure) {
+            ListenerFailures.report("A listener for the stages of a transaction failed", failure);
+        }
+    }
+
+    private TransactionStage publicStage(Stage ended, Stage next) {
+        return switch (ended) {
+            case RUNNING -> runsEnded > 1 ? TransactionStage.RERUNNING : TransactionStage.RUNNING;
+            case QUEUED -> TransactionStage.QUEUED;
+            case IN_LINE -> TransactionStage.IN_LINE;
+            case AWAITING_TURN, HELD_BACK -> TransactionStage.AWAITING_TURN;
+            case SENT -> next == Stage.COMMITTED ? TransactionStage.SENT : TransactionStage.SENT_IN_VAIN;
+            case COMMITTED -> TransactionStage.AWAITING_VIEW;
+            default -> TransactionStage.OTHER_WAIT;
+        };
     }
 
     long inStageMicros(long nowMicros) {

@@ -12,6 +12,7 @@ import dev.hawser.bench.measure.Gaps;
 import dev.hawser.bench.measure.HotCall;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.measure.Sightings;
+import dev.hawser.bench.measure.StageTimes;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Job;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class Sender {
     private static final Duration DRAIN_LIMIT = Duration.ofMinutes(2);
     private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
+
+    private static final int ONE_FOLLOWED_IN = 8;
 
     private final Timetable timetable;
     private final Workload workload;
@@ -84,6 +88,7 @@ final class Sender {
         private final Job job;
         private final long startNanos;
         private final Consumer<Boolean> whenSettled;
+        private @Nullable CallStages stages;
         private volatile int attempts;
         private volatile long lastAttemptNanos;
         private volatile long durableNanos;
@@ -99,6 +104,10 @@ final class Sender {
 
         void start() {
             var options = TransactionOptions.labelled(job.kind()).onDurable(time -> durableNanos = System.nanoTime());
+            if (ThreadLocalRandom.current().nextInt(ONE_FOLLOWED_IN) == 0) {
+                stages = new CallStages(startNanos);
+                options = options.onStage(stages);
+            }
             actor.hawser().runAsync(options, this::attempt).whenComplete(this::onOutcome);
         }
 
@@ -151,9 +160,14 @@ final class Sender {
                     ofClass.turn.recordNanos(durableNanos - lastAttemptNanos);
                 }
             }
+            StageTimes.Times watcherStage = null;
+            if (stages != null && isMeasured(nowNanos)) {
+                stages.record(job.kind(), nowNanos, measurements.stages);
+                watcherStage = measurements.stages.of(job.kind(), "watcher");
+            }
             Integer watcher = sightings.drawWatcher(actor.number(), job.share());
             if (watcher != null) {
-                sightings.await(watcher, time, startNanos, nowNanos, buckets);
+                sightings.await(watcher, time, startNanos, nowNanos, buckets, watcherStage);
             }
         }
 

@@ -17,7 +17,13 @@ public final class Sightings {
     /** A commit that stays unseen for this long counts as never seen, which bounds the waiting ones. */
     private static final long PATIENCE_NANOS = 30 * Timetable.SECOND_NANOS;
 
-    private record Awaited(int watcher, long time, long startNanos, long confirmedNanos, List<Bucket> buckets) {}
+    private record Awaited(
+            int watcher,
+            long time,
+            long startNanos,
+            long confirmedNanos,
+            List<Bucket> buckets,
+            StageTimes.@Nullable Times stage) {}
 
     private final ViewBoard board;
     private final Map<Integer, List<Integer>> watchersByShare = new HashMap<>();
@@ -52,8 +58,15 @@ public final class Sightings {
         }
     }
 
-    public void await(int watcher, long time, long startNanos, long confirmedNanos, List<Bucket> buckets) {
-        arrivals.add(new Awaited(watcher, time, startNanos, confirmedNanos, buckets));
+    /** Takes a commit. If a stage is given, it gets the time from the confirmation to the sighting. */
+    public void await(
+            int watcher,
+            long time,
+            long startNanos,
+            long confirmedNanos,
+            List<Bucket> buckets,
+            StageTimes.@Nullable Times stage) {
+        arrivals.add(new Awaited(watcher, time, startNanos, confirmedNanos, buckets, stage));
     }
 
     /** Records the commits that have been seen or given up by now, and returns whether that was all of them. */
@@ -69,6 +82,9 @@ public final class Sightings {
         OptionalLong seen = board.firstSeenNanos(commit.watcher, commit.time);
         if (seen.isEmpty() && nowNanos - commit.confirmedNanos < PATIENCE_NANOS) {
             return false;
+        }
+        if (commit.stage != null && seen.isPresent()) {
+            commit.stage.record(Math.max(0, seen.getAsLong() - commit.confirmedNanos));
         }
         for (Bucket bucket : commit.buckets) {
             if (seen.isPresent()) {

@@ -164,7 +164,7 @@ public final class Report {
     private void putStages() {
         new TreeMap<>(measurements.stages.classes)
                 .forEach((kind, stages) -> new TreeMap<>(stages).forEach((stage, times) -> {
-                    if (times.spread.count() > 0) {
+                    if (times.meanMillis() > 0) {
                         ObjectNode node = json.withObjectProperty("stages")
                                 .withObjectProperty(kind)
                                 .putObject(stage);

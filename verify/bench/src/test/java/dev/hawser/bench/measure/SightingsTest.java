@@ -39,7 +39,7 @@ class SightingsTest {
 
     @Test
     void aCommitCountsUntilTheFirstViewThatHoldsIt() {
-        sightings.await(WATCHER, 50, 0, 5 * MILLI, List.of(bucket));
+        sightings.await(WATCHER, 50, 0, 5 * MILLI, List.of(bucket), null);
         watchersJvm.post(WATCHER, 49, 8 * MILLI);
         assertThat(sightings.collect(9 * MILLI)).isFalse();
 
@@ -52,14 +52,14 @@ class SightingsTest {
     @Test
     void aCommitThatIsSeenFirstCountsUntilItIsConfirmed() {
         watchersJvm.post(WATCHER, 50, 3 * MILLI);
-        sightings.await(WATCHER, 50, 0, 5 * MILLI, List.of(bucket));
+        sightings.await(WATCHER, 50, 0, 5 * MILLI, List.of(bucket), null);
         sightings.collect(9 * MILLI);
         assertThat(bucket.visible.millisAt(100)).isCloseTo(5, withinPercentage(1));
     }
 
     @Test
     void aCommitThatIsNeverSeenIsInfinitelySlow() {
-        sightings.await(WATCHER, 50, 0, 5 * MILLI, List.of(bucket));
+        sightings.await(WATCHER, 50, 0, 5 * MILLI, List.of(bucket), null);
         sightings.collect(60_000 * MILLI);
         assertThat(bucket.visible.millisAt(100)).isInfinite();
     }

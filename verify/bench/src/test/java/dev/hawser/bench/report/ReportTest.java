@@ -94,7 +94,7 @@ class ReportTest {
         PartResult first = part(0, 1, 0);
         PartResult second = part(1, 1, 0);
         for (int i = 0; i < 3_000; i++) {
-            (i % 2 == 0 ? first : second).measurements().floor.add(new FloorSample(i * 20 * MILLI, 5 * MILLI));
+            (i % 2 == 0 ? first : second).measurements().floor.add(new FloorSample(20 * MILLI * i, 5 * MILLI));
         }
 
         JsonNode floor = report(first, second).get("floor");
