@@ -83,6 +83,7 @@ export class Engine implements ConnectionListener {
       case 'gateways':
       case 'hotKey':
       case 'turnIsNext':
+      case 'groups':
       case 'excerpt':
         return;
       default:

@@ -80,6 +80,7 @@ const toGateway: ToGateway[] = [
 
 const toProcess: ToProcess[] = [
   { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'] },
+  { kind: 'groups', shares: [7, 300], groups: [2, 1] },
   { kind: 'turnIsNext' },
   { kind: 'excerpt', runs: [{ share: 300, through: time, entries: expect.any(Uint8Array) }] },
   { kind: 'goodbye', problem },

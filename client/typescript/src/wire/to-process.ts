@@ -50,6 +50,7 @@ export type ToProcess =
   | { kind: 'opened'; request: number; shares: number[] }
   | { kind: 'shareNames'; request: number; names: string[] }
   | { kind: 'framePart'; share: number; content: (typeof CONTENTS)[number]; data: Uint8Array }
+  | { kind: 'groups'; shares: number[]; groups: number[] }
   | { kind: 'turnIsNext' }
   | { kind: 'excerpt'; runs: { share: number; through: number; entries: Uint8Array }[] }
   | { kind: 'frameEnd'; view: number; probe: number }
@@ -133,6 +134,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'gateways', gateways: input.list(readString) };
     case 16:
       return { kind: 'hotKey', share: input.varint(), key: input.key(), gateway: readString(input) };
+    case 22:
+      return { kind: 'groups', shares: input.list(readInt), groups: input.list(readInt) };
     case 20:
       return { kind: 'turnIsNext' };
     case 21:

@@ -115,6 +115,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.FrameEnd end) {
             intake.onMainFrameEnd(end);
             shortcuts.onView();
+        } else if (message instanceof ToProcess.Groups groups) {
+            views.onGroups(groups);
         } else if (message instanceof ToProcess.Excerpt excerpt) {
             shortcuts.onExcerpt(excerpt);
         } else if (message instanceof ToProcess.Committed committed) {
@@ -204,8 +206,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
-    public void onShareClosed(int share) {
-        shortcuts.onShareClosed(share);
+    public void onShareClosed() {
         openings.advance();
         calls.onView(views.latest(), true);
     }

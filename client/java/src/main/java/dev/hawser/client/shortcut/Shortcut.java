@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * A second session, with the gateway on a leader's server, for the hot shares that that server leads. It gets only the frames that its
+ * A second session, with the gateway on a leader's server, for the process's shares in a hot share's group. It gets only the frames that its
  * own turns and commits wait for, so it is silent while it has no <i>errand</i>: a turn or an attempt that was sent this way and is
  * not over.
  *

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a {@link Shortcut} to each server that leads a hot key, and chooses the way for turns and their attempts.
  *
- * <p>A shortcut lives no longer than the main session, and only while its shares are open. It is dialled
+ * <p>A shortcut lives no longer than the main session, and is replaced when the process's shares in its group change. It is dialled
  * in the background, and nothing ever waits for one.
  */
 public final class Shortcuts {
@@ -124,14 +124,6 @@ public final class Shortcuts {
         List.copyOf(byAddress.values()).forEach(Shortcut::onExcerpt);
     }
 
-    /** Ends the shortcuts that name a share which is no longer open. */
-    public void onShareClosed(int share) {
-        byAddress.values().stream()
-                .filter(shortcut -> shortcut.shares.contains(share))
-                .toList()
-                .forEach(this::close);
-    }
-
     public void flush() {
         byAddress.values().forEach(Shortcut::flush);
     }
@@ -197,8 +189,7 @@ public final class Shortcuts {
         restsUntilMicros.values().removeIf(until -> until <= now);
         List<String> wanted = hotKeys.gateways();
         for (Shortcut shortcut : List.copyOf(byAddress.values())) {
-            boolean suits =
-                    wanted.contains(shortcut.address) && shortcut.shares.containsAll(hotSharesAt(shortcut.address));
+            boolean suits = wanted.contains(shortcut.address) && shortcut.shares.equals(sharesFor(shortcut.address));
             if (suits || !shortcut.errands.isEmpty()) {
                 shortcut.tick(connection.token());
             } else {
@@ -216,19 +207,19 @@ public final class Shortcuts {
                 || byAddress.containsKey(address)
                 || byAddress.size() == MAX_SHORTCUTS
                 || restsUntilMicros.containsKey(address)
-                || !connection.mayAlsoDial(address)) {
+                || !connection.mayAlsoDial(address)
+                || !intake.takesEntriesAhead()) {
             return;
         }
-        ToGateway.Hello hello = intake.shortcutHello(connection.cluster(), connection.token(), hotSharesAt(address));
+        ToGateway.Hello hello = intake.shortcutHello(connection.cluster(), connection.token(), sharesFor(address));
         if (hello != null) {
             byAddress.put(address, new Shortcut(this, loop, dialer, intake, address, hello));
         }
     }
 
-    private List<Integer> hotSharesAt(String address) {
-        return hotKeys.sharesAt(address).stream()
-                .filter(intake.openShares()::contains)
-                .toList();
+    /** A group's shares all lag alike, so an excerpt from the main session would never bring any of them far enough. */
+    private List<Integer> sharesFor(String address) {
+        return intake.sharesInGroupsOf(hotKeys.sharesAt(address));
     }
 
     /** The rest of the client, as its shortcuts see it. */

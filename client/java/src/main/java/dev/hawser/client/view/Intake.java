@@ -61,6 +61,11 @@ public final class Intake {
         return views.idsIfAllAreCurrent();
     }
 
+    /** Returns the open shares that are in the groups of some shares. */
+    public List<Integer> sharesInGroupsOf(List<Integer> shares) {
+        return views.withTheirGroups(shares);
+    }
+
     /** Tells whether entries from elsewhere could move the view now. A share must not join below the view, so an open holds it still. */
     public boolean takesEntriesAhead() {
         return !isOpening.getAsBoolean() && !openShares().isEmpty();

@@ -32,6 +32,9 @@ final class LiveShare {
     /** Whether the application has been given the handle. */
     boolean handedOut;
 
+    /** The group that the gateway last said it is in, or 0. */
+    int group;
+
     private final long seed;
     private final Executor helper;
     private ShareCopy copy;

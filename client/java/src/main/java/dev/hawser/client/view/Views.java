@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -185,6 +186,30 @@ public final class Views {
                 : List.of();
     }
 
+    public void onGroups(ToProcess.Groups placement) {
+        ByteReader.require(placement.shares().size() == placement.groups().size(), "a share has no group");
+        for (int i = 0; i < placement.shares().size(); i++) {
+            LiveShare share = byId.get(placement.shares().get(i));
+            if (share != null) {
+                share.group = placement.groups().get(i);
+            }
+        }
+    }
+
+    /** Returns the ids of those of some shares that are open, and of the other open shares in their groups. */
+    List<Integer> withTheirGroups(List<Integer> ids) {
+        List<Integer> groups = ids.stream()
+                .map(byId::get)
+                .filter(Objects::nonNull)
+                .map(share -> share.group)
+                .filter(group -> group != 0)
+                .toList();
+        return byId.values().stream()
+                .filter(share -> ids.contains(share.handle.id()) || groups.contains(share.group))
+                .map(share -> share.handle.id())
+                .toList();
+    }
+
     @Nullable
     LiveShare named(String name) {
         return byName.get(name);
@@ -251,7 +276,7 @@ public final class Views {
                 LiveShare share = byId.get(handle.id());
                 if (share != null && share.handle.isClosed()) {
                     drop(share);
-                    listener.onShareClosed(share.handle.id());
+                    listener.onShareClosed();
                 }
             });
         }
@@ -313,6 +338,6 @@ public final class Views {
         /** Takes a new view, and the way to it from the last one, or null if only its time and age are new. */
         void onView(View view, @Nullable Trail trail);
 
-        void onShareClosed(int share);
+        void onShareClosed();
     }
 }

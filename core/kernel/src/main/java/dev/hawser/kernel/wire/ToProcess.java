@@ -53,6 +53,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Says which group each of some of the session's shares is in. It comes after {@code Opened}, and no promise rests on it. */
+    record Groups(List<Integer> shares, List<Integer> groups) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(22).writeInts(shares).writeInts(groups);
+        }
+    }
+
     /** Answers {@code ListShares}. */
     record ShareNames(int request, List<String> names) implements ToProcess {
         @Override
@@ -248,6 +256,7 @@ public sealed interface ToProcess extends Message {
             case 17 -> new Adopted(in.readInt());
             case 18 -> new Closing();
             case 19 -> new Referral(in.readList(ByteReader::readString));
+            case 22 -> new Groups(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
             case 20 -> new TurnIsNext();
             case 21 ->
                 new Excerpt(in.readList(run -> new Excerpt.Run(run.readInt(), run.readVarint(), run.readSlice())));

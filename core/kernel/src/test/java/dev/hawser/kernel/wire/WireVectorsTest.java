@@ -128,6 +128,7 @@ class WireVectorsTest {
 
         Map<String, Message> messages = new LinkedHashMap<>();
         messages.put("welcome", new ToProcess.Welcome(-42, 3, TIME, List.of("127.0.0.1:7400")));
+        messages.put("groups", new ToProcess.Groups(List.of(7, 300), List.of(2, 1)));
         messages.put("turnIsNext", new ToProcess.TurnIsNext());
         messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));
         messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));

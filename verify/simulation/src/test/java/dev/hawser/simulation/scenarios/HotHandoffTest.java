@@ -31,8 +31,16 @@ class HotHandoffTest {
                 .repeat(
                         "ordinary",
                         (writer, tx) -> writer.share("share2").counter("n").add(tx, 1));
-        crowd = new Writers(story, 8, apart).repeat("reschedule", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
+        crowd = new Writers(story, 8, apart);
+        // Of three more shares, one is in the hot group, and lags with it.
+        crowd.all.forEach(writer -> story.await(writer.client.open(List.of("more0", "more1", "more2"))));
+        crowd.repeat("reschedule", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
         story.passMillis(3_000);
+    }
+
+    @Test
+    void fourHopsAndTwoWritesAreAllThatAHandoffTakes() {
+        assertThat(commitsInTwoSeconds()).isGreaterThan(900);
     }
 
     @Test
@@ -47,7 +55,7 @@ class HotHandoffTest {
     }
 
     @Test
-    void theLeadersServerSendsTheWritersOnlyTheHotShare() {
+    void theLeadersServerSendsTheWritersNoShareOfAnotherGroup() {
         String leader = story.leaderOf("share0").host();
         Set<Integer> sharesSent = new TreeSet<>();
         story.cluster.links().setTap((from, to, fromProcess, bytes) -> {

@@ -103,6 +103,7 @@ final class Joins {
         if (needed == 0) {
             Arrays.stream(join.shares.shares()).forEach(open::add);
             outlet.send(new Opened(join.request, join.ids));
+            outlet.send(join.shares.placement());
             return true;
         }
         join.shares.wantIfPast(routes, needed);

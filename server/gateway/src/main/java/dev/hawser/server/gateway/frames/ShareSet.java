@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.OpenShare;
@@ -66,6 +67,12 @@ final class ShareSet {
 
     List<Integer> idsOf(Predicate<OpenShare> which) {
         return Arrays.stream(shares()).filter(which).map(OpenShare::id).toList();
+    }
+
+    ToProcess.Groups placement() {
+        return new ToProcess.Groups(
+                idsOf(share -> true),
+                Arrays.stream(shares()).map(OpenShare::group).toList());
     }
 
     GroupProgress[] groups() {

@@ -32,7 +32,7 @@ final class Margins {
     private static final long MEMORY_MICROS = Micros.ofSeconds(2);
 
     /** The mean wait for a view at which the lag settles. */
-    private static final long TOLERATED_WAIT_MICROS = 100;
+    private static final long TOLERATED_WAIT_MICROS = 150;
 
     private final LongSupplier nowMicros;
     private final long maxLagMicros;
