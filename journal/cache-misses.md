@@ -1,5 +1,7 @@
 # Cache misses in the trees
 
+Prefetching has since been [deleted](deleting-on-the-servers.md). The code is in commit `1817023`.
+
 ## The problem
 
 Every copy of a share was a B+ tree: in each gateway's hub, on each replica and, until [packed pages](client-views.md#packed-pages) replaced it there, in each process. Few of them fit the processor's cache. In a profile of `moves` on a quiet

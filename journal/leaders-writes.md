@@ -1,5 +1,7 @@
 # A leader's writes
 
+The porter has since been [deleted](deleting-on-the-servers.md). The code is in commit `1817023`.
+
 ## The problem
 
 In full `peak` on 6 stores and 10 gateways, each leader's thread was 65-75% busy at 10,000 commits and 350 batches a second. On those machines a write to a socket

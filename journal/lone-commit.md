@@ -1,5 +1,7 @@
 # One commit, step by step
 
+Chains and polling have since been [deleted](deleting-on-the-servers.md). The code is in commit `1817023`.
+
 ## The problem
 
 A lone writer waited 1.2 to 1.5 ms for durability, where PostgreSQL with synchronous standbys took 1.0 to 1.15. An fsync and two round trips explain less than half of that. We stamped the

@@ -1,5 +1,7 @@
 # Polling: a handoff is mostly threads waking up
 
+Polling has since been [deleted](deleting-on-the-servers.md). The code is in commit `1817023`.
+
 ## The problem
 
 With 400 writers on one object, Hawser did 470 commits a second on a machine where PostgreSQL with backoff did 788. Commits on one object go one at a time, so the

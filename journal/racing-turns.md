@@ -1,5 +1,7 @@
 # Racing a late holder
 
+Races have since been [deleted](deleting-on-the-servers.md). The code is in commit `1817023`.
+
 ## The problem
 
 `peak --scale 0.25` met its target in short runs and missed it tenfold in a long one, and we did not know why. We suspected checkpoints or the collector's old generation.

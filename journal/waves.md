@@ -1,5 +1,7 @@
 # Waves: where a busy commit's time goes
 
+Waves have since been [deleted](deleting-on-the-servers.md). The code is in commit `1817023`.
+
 ## The problem
 
 `moves` should make ten times PostgreSQL's commits on 16 cores, and made five or six times. [The last attempt](cost-of-a-commit.md) blamed the replicas' trees. This one first accounted for all the cores and all the latency.

@@ -1,0 +1,35 @@
+# A safety core that can be read by itself
+
+## The problem
+
+The commit protocol had held against every check, but its rules sat inside heuristics. The only vote that is not logged was in the code for turns. Closed times rested on one `Math.max` in the
+batcher, among six flags for speed. The rule that decides a commit was written twice, once for leaders and once for gateways. Somebody tuning any of these could have broken a promise without
+knowing that one was near.
+
+## The rule
+
+Policy may delay, order, route, ask for a no to be logged, or suggest a time. Only packages named `safety` give a yes, give a no that is not logged, fix a time or name an outcome.
+
+| Option | Why not, or why |
+|---|---|
+| A comment or an annotation on the lines that matter | It shows nothing in the folders, and the lines stay among the heuristics. |
+| Only the rules in `safety`, and the state that they change elsewhere | Fewer files to read, but the state's mutators would have to be public, and any policy could then call them. |
+| **The rules and their state in one package, with the mutators private to it** | Chosen. The package's own page names the four classes that hold the argument. |
+
+`ArchitectureTest` holds two lines. No class in a `safety` package may depend on a loop, a clock or a settings record. And no other class on a server may construct a vote, a decision, a batch, a closed time or an
+id's outcome, except to decode one.
+
+## What moving them showed
+
+- **A new leader's first stamp** was set by a timer's callback, so for some milliseconds the batcher did not know it. It was safe only because nothing proposed meanwhile. `Stamps` now starts with that floor, and the wait for the clock is plain policy.
+- **The last voter's time** was a field that the admission code filled in. It now comes from the tally, by way of `Voter`.
+- **The two tallies agreed**, but for one case: a leader aborts when it hears of a commit below its own proposal, which can only be another use of the id. That rule is in `Voter`, on top of the one shared `Tally`.
+- **The batcher's eight ways in became two:** log with one of three degrees of haste, or log when the stamps reach a time. Writing it again showed a fault in the old one. It kept only the highest time that was wanted, so a
+  lagging group that was asked for the present again and again could put the batch off for ever, unless other traffic brought one.
+
+## What the test cannot hold
+
+A read-only attempt is safe only if a batch that was started after its arrival has been applied. `Voter` checks that some batch has been applied since, and it is the batcher that makes it a later one.
+The rules for a view's age (`LatestTimes`), and for when a ledger may forget (`Forgetting`), need clocks and so are outside. Traps 15, 16, 18 and 34 watch those three.
+
+[counts](counts.md) has the mechanisms, tunables, terms, lines and invariants before and after.
