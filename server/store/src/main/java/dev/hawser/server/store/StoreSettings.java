@@ -31,6 +31,16 @@ public record StoreSettings(
         int feedTailBytes,
         int chunkBytes) {
 
+    public StoreSettings {
+        if (shortRetentionMicros > longRetentionMicros) {
+            throw new IllegalArgumentException("An unheard commit must be kept at least as long as any other outcome.");
+        }
+        if (askForVotesMicros < 1_000 || lingerMicros <= 0) {
+            throw new IllegalArgumentException(
+                    "A leader must pause between its questions, and between its looks at what waits.");
+        }
+    }
+
     /** An id's birth is a little older than the id, so the retentions have five minutes to spare. */
     public static final StoreSettings DEFAULT = new StoreSettings(
             Micros.of(Duration.ofMinutes(65)),

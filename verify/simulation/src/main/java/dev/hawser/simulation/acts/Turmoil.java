@@ -25,6 +25,11 @@ public final class Turmoil {
         // A scramble is there for the shortcuts, which take stores that are gateways too.
         Mix mix = Mix.draw(dice, stage.shares(), cluster.shape().gatewaysApart() == 0 && dice.chance(0.3));
         stage.timeline().note(() -> "act: turmoil, with " + mix);
+        boolean absurd = dice.chance(0.15);
+        if (absurd) {
+            stage.timeline().note(() -> "the servers' tunables are absurd until the faults end");
+            cluster.restartWithAbsurdTunings(true);
+        }
         var crowd = new Crowd(cluster, stage.audit(), mix, dice.fork());
         for (int left = dice.between(2, 5); left > 0; left--) {
             crowd.add();
@@ -37,6 +42,10 @@ public final class Turmoil {
                         + (operator == null ? 0 : Micros.ofSeconds(5)));
         nemesis.heal();
         crowd.stop();
+        if (absurd) {
+            // Only progress may rest on the tunables, and it is about to be demanded.
+            cluster.restartWithAbsurdTunings(false);
+        }
         if (operator != null) {
             operator.finish();
         }

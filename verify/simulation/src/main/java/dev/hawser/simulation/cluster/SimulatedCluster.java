@@ -4,6 +4,8 @@ import dev.hawser.client.ClientTuning;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Founding;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Links;
 import dev.hawser.simulation.world.Meshes;
@@ -38,6 +40,7 @@ public final class SimulatedCluster {
     private int serverCount;
     private int clientCount;
     private boolean drawsClientTunings;
+    private boolean drawsServerTunings;
     private int addedGroups;
     private long clockJumpsMicros;
 
@@ -121,6 +124,25 @@ public final class SimulatedCluster {
     /** Has some of the processes that start from now on tuned at random. */
     public void drawClientTunings() {
         drawsClientTunings = true;
+    }
+
+    /** Restarts the running servers. From now on each start draws absurd tunables of its own, or else takes the shape's again. */
+    public void restartWithAbsurdTunings(boolean absurd) {
+        drawsServerTunings = absurd;
+        for (SimulatedServer server : List.copyOf(servers())) {
+            if (server.isUp()) {
+                server.kill();
+                server.start();
+            }
+        }
+    }
+
+    StoreSettings nextStoreSettings() {
+        return drawsServerTunings ? ServerTunings.drawStore(shape.store(), dice) : shape.store();
+    }
+
+    GatewaySettings nextGatewaySettings() {
+        return drawsServerTunings ? ServerTunings.drawGateway(shape.gateway(), dice) : shape.gateway();
     }
 
     /** Starts a process whose bodies wait for up to so long on a loop of their own, or with 0, run at once. */

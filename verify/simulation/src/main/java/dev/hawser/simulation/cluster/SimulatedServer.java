@@ -159,8 +159,8 @@ public final class SimulatedServer {
         ServerSettings settings = ServerSettings.of(member, cluster.seeds())
                 .withLoops(shape.loops(), shape.loops())
                 .withHeap(heapBytes)
-                .withStore(shape.store())
-                .withGateway(shape.gateway())
+                .withStore(cluster.nextStoreSettings())
+                .withGateway(cluster.nextGatewaySettings())
                 .withReplication(shape.replication());
         try {
             Server server = Server.start(settings, world, Authenticator.ALLOW_ALL);

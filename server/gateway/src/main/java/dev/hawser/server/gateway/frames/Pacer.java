@@ -24,7 +24,7 @@ public final class Pacer {
     private static final long SLOT_MICROS = Micros.ofMillis(2);
 
     private static final int MAX_SLOTS = 32;
-    private static final int CROWDED_FRAMES_PER_SECOND = 5_000;
+    private static final int CROWDED_FRAMES_PER_SECOND = 10_000;
 
     private final Loop loop;
     private final long beatMicros;

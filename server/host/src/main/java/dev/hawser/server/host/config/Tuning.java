@@ -35,7 +35,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
         return new Tuning(
                 new StoreSettings(
                         outcomesMicros,
-                        unheardMicros,
+                        Math.max(outcomesMicros, unheardMicros),
                         deletesMicros,
                         store.parkAfterMicros(),
                         store.askForVotesMicros(),
