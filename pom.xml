@@ -45,6 +45,7 @@
     <module>verify/kotlin</module>
     <module>cli</module>
     <module>verify/tools</module>
+    <module>deploy</module>
   </modules>
 
   <properties>

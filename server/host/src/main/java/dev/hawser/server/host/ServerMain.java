@@ -1,5 +1,6 @@
 package dev.hawser.server.host;
 
+import java.security.Security;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.server.host.warmup.WarmUp;
@@ -34,6 +35,7 @@ public final class ServerMain {
     /** Runs a server until the process is told to end, and never returns. */
     public static void run(ServerConfig config) throws InterruptedException {
         Logging.configure(config.logLevel());
+        resolveNamesAfresh();
         Logger log = LoggerFactory.getLogger(ServerMain.class);
         if (!"false".equals(System.getProperty(WARM_UP_PROPERTY))) {
             startWarmUp(log);
@@ -62,6 +64,15 @@ public final class ServerMain {
                 config.data(),
                 Runtime.getRuntime().maxMemory() >> 20);
         Thread.currentThread().join();
+    }
+
+    /**
+     * A server in a container comes back with a new IP address, and the JVM would go on dialling the old one for 30 s. Names
+     * are looked up only to dial, and off the loops, so there is little to cache.
+     */
+    private static void resolveNamesAfresh() {
+        Security.setProperty("networkaddress.cache.ttl", "0");
+        Security.setProperty("networkaddress.cache.negative.ttl", "0");
     }
 
     private static void startWarmUp(Logger log) {

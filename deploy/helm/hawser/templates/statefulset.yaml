@@ -1,0 +1,134 @@
+{{- $heap := int .Values.heapMiB }}
+{{- $memory := printf "%dMi" (add $heap (max 1024 (div $heap 4))) }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ include "hawser.name" . }}
+  labels: {{- include "hawser.labels" . | nindent 4 }}
+spec:
+  serviceName: {{ include "hawser.name" . }}-servers
+  replicas: {{ int .Values.servers }}
+  # After a stop of all servers, none becomes ready until the others run too.
+  podManagementPolicy: Parallel
+  # An update restarts one pod at a time, and waits until it has caught up.
+  updateStrategy:
+    type: RollingUpdate
+  # This leaves time for leaderships and clients to return to a server before the next one stops.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {{- include "hawser.selector" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "hawser.labels" . | nindent 8 }}
+      annotations:
+        # A server reads its configuration only when it starts, so a change must restart it.
+        checksum/configuration: {{ include "hawser.configuration" . | sha256sum | quote }}
+        {{- with .Values.podAnnotations }}{{ toYaml . | nindent 8 }}{{ end }}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      # A stopping server first moves its clients and hands over its leaderships, which takes up to 18 s.
+      terminationGracePeriodSeconds: 30
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        runAsGroup: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      {{- with .Values.image.pullSecrets }}
+      imagePullSecrets: {{- toYaml . | nindent 8 }}
+      {{- end }}
+      {{- with .Values.priorityClassName }}
+      priorityClassName: {{ quote . }}
+      {{- end }}
+      {{- with .Values.nodeSelector }}
+      nodeSelector: {{- toYaml . | nindent 8 }}
+      {{- end }}
+      {{- with .Values.tolerations }}
+      tolerations: {{- toYaml . | nindent 8 }}
+      {{- end }}
+      {{- if .Values.oneServerPerNode }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "hawser.selector" . | nindent 18 }}
+      {{- end }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- include "hawser.selector" . | nindent 14 }}
+      containers:
+        - name: hawser
+          image: "{{ required "Set image.repository to where you have pushed the image." .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+          imagePullPolicy: {{ .Values.image.pullPolicy }}
+          command: [/etc/hawser/config/start]
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - {name: POD_DOMAIN, value: {{ include "hawser.domain" . | quote }}}
+            - {name: HAWSER_JAVA_OPTS, value: {{ quote .Values.javaOptions }}}
+            # For commands that an operator runs inside a pod.
+            - {name: HAWSER_CONNECT, value: "$(POD_NAME).$(POD_DOMAIN):7400"}
+            {{- if .Values.security.enabled }}
+            - {name: HAWSER_TRUST, value: /etc/hawser/tls/ca.crt}
+            {{- end }}
+          ports:
+            - {name: hawser, containerPort: 7400}
+            - {name: monitor, containerPort: 7490}
+          # Neither of these two depends on other servers, so an outage of the cluster restarts no pod.
+          startupProbe:
+            httpGet: {path: /health, port: monitor}
+            periodSeconds: 5
+            timeoutSeconds: 6
+            failureThreshold: 120
+          livenessProbe:
+            httpGet: {path: /health, port: monitor}
+            periodSeconds: 10
+            timeoutSeconds: 6
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /ready, port: monitor}
+            periodSeconds: 2
+            timeoutSeconds: 2
+            failureThreshold: 2
+          resources:
+            requests: {cpu: {{ quote .Values.cpu }}, memory: {{ $memory }}}
+            limits: {memory: {{ $memory }}}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/hawser}
+            - {name: config, mountPath: /etc/hawser/config, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
+            {{- if .Values.security.enabled }}
+            - {name: tls, mountPath: /etc/hawser/tls, readOnly: true}
+            {{- end }}
+      volumes:
+        - name: config
+          configMap: {name: {{ include "hawser.name" . }}, defaultMode: 365} # r-xr-xr-x
+        - name: tmp
+          emptyDir: {}
+        {{- if .Values.security.enabled }}
+        - name: tls
+          secret:
+            secretName: {{ required "Set security.tlsSecret to the Secret that has the servers' certificate." .Values.security.tlsSecret | quote }}
+            defaultMode: 288 # r--r-----
+        {{- end }}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.className }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ quote .Values.storage.size }}}

@@ -1,0 +1,184 @@
+package dev.hawser.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.marcnuri.helm.Helm;
+import com.marcnuri.helm.TemplateCommand;
+import dev.hawser.launch.TrialSecurity;
+import dev.hawser.server.host.config.ServerConfig;
+import io.fabric8.kubernetes.api.model.ConfigMap;
+import io.fabric8.kubernetes.api.model.Container;
+import io.fabric8.kubernetes.api.model.Service;
+import io.fabric8.kubernetes.api.model.apps.StatefulSet;
+import io.fabric8.kubernetes.api.model.policy.v1.PodDisruptionBudget;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Renders the chart with Helm, and holds the result to Kubernetes' types and to the server's own configuration. */
+@SuppressWarnings("NullAway.Init")
+class ChartTest {
+    private static final ObjectMapper STRICT_YAML = new YAMLMapper().setAnnotationIntrospector(new NoUnknownFields());
+
+    @TempDir
+    Path folder;
+
+    private TrialSecurity security;
+
+    @BeforeEach
+    void makeCertificates() {
+        security = TrialSecurity.create(folder.resolve("trial"), List.of("*.hawser-servers.port.svc"));
+    }
+
+    @Test
+    void aServerAcceptsTheConfigurationAndIsFoundWhereItListens() throws IOException {
+        List<Object> resources = render(secured() + "settings: {threads.store: 3, log.level: debug}");
+        ServerConfig config = load(first(resources, ConfigMap.class));
+        StatefulSet servers = first(resources, StatefulSet.class);
+        Container container =
+                servers.getSpec().getTemplate().getSpec().getContainers().get(0);
+
+        assertThat(config.security()).isNotNull();
+        assertThat(config.storeThreads()).isEqualTo(3);
+        assertThat(config.seeds()).hasSize(3).containsEntry(3, "hawser-2.hawser-servers.port.svc:7400");
+        assertThat(servers.getSpec().getServiceName())
+                .isEqualTo(first(resources, Service.class).getMetadata().getName())
+                .isEqualTo("hawser-servers");
+        assertThat(container.getPorts())
+                .extracting(port -> "0.0.0.0:" + port.getContainerPort())
+                .containsExactly(config.listen(), config.monitor());
+        assertThat(config.data())
+                .startsWithRaw(Path.of(container.getVolumeMounts().get(0).getMountPath()));
+    }
+
+    @Test
+    void serversStartTogetherAndRestartOneAtATime() throws IOException {
+        List<Object> resources = render(secured());
+        var servers = first(resources, StatefulSet.class).getSpec();
+        Container container = servers.getTemplate().getSpec().getContainers().get(0);
+
+        assertThat(servers.getPodManagementPolicy()).isEqualTo("Parallel");
+        assertThat(first(resources, Service.class).getSpec().getPublishNotReadyAddresses())
+                .isTrue();
+        assertThat(container.getReadinessProbe().getHttpGet().getPath()).isEqualTo("/ready");
+        assertThat(container.getLivenessProbe().getHttpGet().getPath()).isEqualTo("/health");
+        var budget = first(resources, PodDisruptionBudget.class).getSpec();
+        assertThat(budget.getMaxUnavailable().getIntVal()).isEqualTo(1);
+        assertThat(servers.getTemplate().getMetadata().getLabels())
+                .containsAllEntriesOf(budget.getSelector().getMatchLabels());
+    }
+
+    @Test
+    void aChangedSettingRestartsThePods() throws IOException {
+        assertThat(podAnnotations(secured() + "settings: {log.level: debug}")).isNotEqualTo(podAnnotations(secured()));
+    }
+
+    @Test
+    void securityIsOnUnlessItIsSwitchedOff() throws IOException {
+        assertThatThrownBy(() -> render("")).hasMessageContaining("Set either security.tokenKeys");
+        assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys'}"))
+                .hasMessageContaining("Set security.tlsSecret");
+
+        assertThat(load(first(render("security: {enabled: false}"), ConfigMap.class))
+                        .security())
+                .isNull();
+    }
+
+    @Test
+    void everyOptionalValueLandsInAFieldThatKubernetesKnows() throws IOException {
+        List<Object> resources = render("""
+                servers: 5
+                heapMiB: 16384
+                storage: {className: ssd}
+                security: {tlsSecret: tls, jwksUrl: 'https://login.example/keys'}
+                nodeSelector: {disk: ssd}
+                tolerations: [{key: dedicated, operator: Exists}]
+                podAnnotations: {team: port}
+                priorityClassName: high
+                """);
+
+        var pod = first(resources, StatefulSet.class).getSpec().getTemplate().getSpec();
+        assertThat(pod.getTolerations()).hasSize(1);
+        assertThat(pod.getContainers().get(0).getResources().getLimits().get("memory"))
+                .hasToString("20480Mi");
+    }
+
+    private String secured() throws IOException {
+        return "security: {tlsSecret: tls, tokenKeys: '" + Files.readString(security.tokenKeys()) + "'}\n";
+    }
+
+    private Map<String, String> podAnnotations(String values) throws IOException {
+        return first(render(values), StatefulSet.class)
+                .getSpec()
+                .getTemplate()
+                .getMetadata()
+                .getAnnotations();
+    }
+
+    private List<Object> render(String values) throws IOException {
+        TemplateCommand command = new Helm(Path.of("helm/hawser"))
+                .template()
+                .withName("hawser")
+                .withNamespace("port")
+                .withValuesFile(Files.writeString(folder.resolve("values.yaml"), values))
+                .set("image.repository", "registry.example/hawser");
+        List<Object> resources = new ArrayList<>();
+        for (JsonNode document : STRICT_YAML
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(command.call())
+                .readAll()) {
+            Class<?> type = switch (document.path("kind").asText()) {
+                case "ConfigMap" -> ConfigMap.class;
+                case "Service" -> Service.class;
+                case "StatefulSet" -> StatefulSet.class;
+                default -> PodDisruptionBudget.class;
+            };
+            resources.add(STRICT_YAML.treeToValue(document, type));
+        }
+        return resources;
+    }
+
+    /** Lays the files out as the pod's volumes do. */
+    private ServerConfig load(ConfigMap files) throws IOException {
+        Path config = Files.createDirectories(folder.resolve("config"));
+        for (Map.Entry<String, String> file : files.getData().entrySet()) {
+            Files.writeString(config.resolve(file.getKey()), file.getValue());
+        }
+        Path tls = Files.createDirectories(folder.resolve("tls"));
+        Files.copy(security.authority(), tls.resolve("ca.crt"));
+        Files.copy(security.folder().resolve("server.pem"), tls.resolve("tls.crt"));
+        Files.copy(security.folder().resolve("server.key"), tls.resolve("tls.key"));
+        return ServerConfig.load(
+                config.resolve("hawser.toml"), Map.of("id", "1", "advertise", "hawser-0.hawser-servers.port.svc:7400"));
+    }
+
+    private static <T> T first(List<Object> resources, Class<T> type) {
+        return resources.stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The model's classes would otherwise keep a misspelt field without a word. */
+    private static final class NoUnknownFields extends JacksonAnnotationIntrospector {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public Boolean hasAnySetter(Annotated member) {
+            return false;
+        }
+    }
+}
