@@ -60,6 +60,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [versions](versions.md) | How do we know that a format has changed? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |
 | [operator-drill](operator-drill.md) | What happens when a stranger follows the operations guide under load? |
+| [containers](containers.md) | Who creates a cluster of containers, and why did a restarted one take 30 s? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
 | [models](models.md) | What does trying every order of events find, that random faults do not? |

@@ -15,8 +15,8 @@ public interface OutcomeListener {
     void onOutcome(String label, Outcome<?> outcome, long elapsedNanos);
 
     /**
-     * Is asked as a transaction starts whose options have no {@link StageListener}, and returns one if it wants to follow
-     * that transaction. Following a sample of them is cheap enough to leave on. The first listener that returns one gets it.
+     * Is asked as a transaction starts, and returns a listener if it wants to follow that transaction. Following a sample
+     * of them is cheap enough to leave on.
      */
     default @Nullable StageListener followStages(String label) {
         return null;

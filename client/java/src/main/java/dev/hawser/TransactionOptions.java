@@ -97,9 +97,19 @@ public final class TransactionOptions {
         return new TransactionOptions(label, deadline, id, awaitsView, listener, afterTime, stageListener);
     }
 
-    /** Tells the listener how long the transaction spends in each of its stages. */
+    /** Adds a listener that is told how long the transaction spends in each of its stages. */
     public TransactionOptions onStage(StageListener listener) {
-        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, listener);
+        StageListener earlier = stageListener;
+        StageListener all = earlier == null
+                ? listener
+                : (stage, nanos) -> {
+                    try {
+                        earlier.onStageEnded(stage, nanos);
+                    } finally {
+                        listener.onStageEnded(stage, nanos);
+                    }
+                };
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, all);
     }
 
     /** Returns the label, which is empty if none was given. */

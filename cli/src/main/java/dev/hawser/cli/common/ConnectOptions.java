@@ -76,8 +76,9 @@ public final class ConnectOptions {
 
     private static void presentToken(HawserBuilder builder, Path file) {
         // Read once now, so that a wrong name is reported as such and not as a failure to connect.
-        readToken(file);
-        builder.token(() -> readToken(file));
+        String first = readToken(file);
+        // A pipe, such as standard input, cannot be read again for a newer token.
+        builder.token(Files.isRegularFile(file) ? () -> readToken(file) : () -> first);
     }
 
     private static String readToken(Path file) {

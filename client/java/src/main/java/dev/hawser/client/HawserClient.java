@@ -155,11 +155,14 @@ public final class HawserClient implements Hawser {
                 .thenApply(outcome -> reported(options, startMicros, outcome));
     }
 
-    private TransactionOptions followed(TransactionOptions options) {
-        for (int i = 0; i < outcomeListeners.size() && options.stageListener() == null; i++) {
-            StageListener follower = outcomeListeners.get(i).followStages(options.label());
-            if (follower != null) {
-                return options.onStage(follower);
+    private TransactionOptions followed(TransactionOptions given) {
+        TransactionOptions options = given;
+        for (OutcomeListener listener : outcomeListeners) {
+            try {
+                StageListener follower = listener.followStages(options.label());
+                options = follower == null ? options : options.onStage(follower);
+            } catch (Throwable failure) {
+                ListenerFailures.report("An outcome listener failed. The transaction goes ahead.", failure);
             }
         }
         return options;

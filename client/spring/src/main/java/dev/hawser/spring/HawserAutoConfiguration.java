@@ -26,10 +26,11 @@ public class HawserAutoConfiguration {
     Hawser hawser(
             HawserConnectionDetails details,
             HawserProperties properties,
-            ObjectProvider<HawserBuilderCustomizer> customizers) {
+            ObjectProvider<HawserBuilderCustomizer> customizers,
+            ObjectProvider<HawserDecorator> decorator) {
         HawserBuilder builder =
                 details.builder().connectTimeout(properties.connectTimeout()).deadline(properties.deadline());
         customizers.orderedStream().forEach(customizer -> customizer.customize(builder));
-        return builder.connect();
+        return decorator.getIfAvailable(() -> hawser -> hawser).decorate(builder.connect());
     }
 }

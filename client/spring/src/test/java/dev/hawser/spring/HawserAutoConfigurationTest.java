@@ -11,6 +11,12 @@ import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.TrialSecurity;
 import dev.hawser.testkit.TestCluster;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.opentelemetry.api.OpenTelemetry;
+import io.opentelemetry.sdk.OpenTelemetrySdk;
+import io.opentelemetry.sdk.testing.exporter.InMemorySpanExporter;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.data.SpanData;
+import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +40,8 @@ class HawserAutoConfigurationTest {
             .withConfiguration(AutoConfigurations.of(
                     HawserAutoConfiguration.class,
                     HawserHealthAutoConfiguration.class,
-                    HawserMetricsAutoConfiguration.class))
+                    HawserMetricsAutoConfiguration.class,
+                    HawserTracingAutoConfiguration.class))
             .withClassLoader(new FilteredClassLoader("org.springframework.boot.health"))
             .withPropertyValues("hawser.addresses=" + cluster.addresses(), "hawser.trust=" + security.authority());
     private final ApplicationContextRunner application =
@@ -106,6 +113,24 @@ class HawserAutoConfigurationTest {
         withoutToken
                 .withBean(Hawser.class, cluster::connect)
                 .run(context -> assertThat(context).hasSingleBean(Hawser.class).hasSingleBean(HealthIndicator.class));
+    }
+
+    @Test
+    void transactionsAreTracedIfThereIsAnOpenTelemetryBean() {
+        var spans = InMemorySpanExporter.create();
+        var tracers = SdkTracerProvider.builder()
+                .addSpanProcessor(SimpleSpanProcessor.create(spans))
+                .build();
+
+        application
+                .withBean(OpenTelemetry.class, OpenTelemetrySdk.builder().setTracerProvider(tracers)::build)
+                .run(context -> {
+                    context.getBean(Hawser.class).run(tx -> {});
+
+                    assertThat(spans.getFinishedSpanItems())
+                            .extracting(SpanData::getName)
+                            .contains("hawser transaction");
+                });
     }
 
     @Test

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
+import dev.hawser.OutcomeListener;
 import dev.hawser.SharedCounter;
+import dev.hawser.StageListener;
+import dev.hawser.TransactionOptions;
+import dev.hawser.TransactionStage;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -33,6 +37,37 @@ class ListenersTest {
             assertThat(second).isInstanceOf(Outcome.Committed.class);
             assertThat(heard).hasSize(2);
             assertThat(moves.get(hawser.snapshot())).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void listenersForStagesAndDurabilityAreAsHarmless() throws Exception {
+        List<TransactionStage> stages = new CopyOnWriteArrayList<>();
+        var failsToFollow = new OutcomeListener() {
+            @Override
+            public void onOutcome(String label, Outcome<?> outcome, long elapsedNanos) {}
+
+            @Override
+            public StageListener followStages(String label) {
+                throw new NoSuchMethodError("as scripted");
+            }
+        };
+        var options = TransactionOptions.DEFAULT
+                .onDurable(time -> {
+                    throw new NoSuchMethodError("as scripted");
+                })
+                .onStage((stage, nanos) -> {
+                    throw new NoSuchMethodError("as scripted");
+                })
+                .onStage((stage, nanos) -> stages.add(stage));
+        try (TestCluster cluster = TestCluster.start();
+                Hawser hawser = cluster.builder().onOutcome(failsToFollow).connect()) {
+            SharedCounter moves = hawser.create("yard").counter("moves");
+
+            hawser.run(options, tx -> moves.add(tx, 1));
+
+            assertThat(stages).contains(TransactionStage.SENT);
+            assertThat(moves.get(hawser.snapshot())).isEqualTo(1);
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.hawser.server.host;
 
-import java.security.Security;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.server.host.warmup.WarmUp;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;

@@ -1,0 +1,134 @@
+package dev.hawser.opentelemetry;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Hawser;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.Share;
+import dev.hawser.Snapshot;
+import dev.hawser.Subscription;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.Watcher;
+import io.opentelemetry.api.trace.Tracer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Traces the two methods that all transactions go through, and passes everything else on. */
+final class TracedHawser implements Hawser {
+    private final Hawser hawser;
+    private final Tracer tracer;
+
+    TracedHawser(Hawser hawser, Tracer tracer) {
+        this.hawser = hawser;
+        this.tracer = tracer;
+    }
+
+    @Override
+    public <T extends @Nullable Object> Outcome<T> tryTransact(
+            TransactionOptions options, Function<Transaction, T> body) {
+        var spans = new TransactionSpans(tracer, options.label());
+        try {
+            Outcome<T> outcome = hawser.tryTransact(spans.withWaits(options), spans.withRuns(body));
+            spans.end(outcome, null);
+            return outcome;
+        } catch (Throwable thrown) {
+            spans.end(null, thrown);
+            throw thrown;
+        }
+    }
+
+    @Override
+    public <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(
+            TransactionOptions options, Function<Transaction, T> body) {
+        var spans = new TransactionSpans(tracer, options.label());
+        try {
+            CompletableFuture<Outcome<T>> result = hawser.transactAsync(spans.withWaits(options), spans.withRuns(body));
+            // The caller gets a copy, since cancelling the stage that ends the span would leave the span open.
+            return result.whenComplete(spans::end).copy();
+        } catch (Throwable thrown) {
+            spans.end(null, thrown);
+            throw thrown;
+        }
+    }
+
+    @Override
+    public List<Share> open(List<String> names) {
+        return hawser.open(names);
+    }
+
+    @Override
+    public CompletableFuture<List<Share>> openAsync(List<String> names) {
+        return hawser.openAsync(names);
+    }
+
+    @Override
+    public List<Share> create(List<String> names) {
+        return hawser.create(names);
+    }
+
+    @Override
+    public CompletableFuture<List<Share>> createAsync(List<String> names) {
+        return hawser.createAsync(names);
+    }
+
+    @Override
+    public List<String> list(String prefix) {
+        return hawser.list(prefix);
+    }
+
+    @Override
+    public TransactionId newTransactionId() {
+        return hawser.newTransactionId();
+    }
+
+    @Override
+    public Resolution resolve(TransactionId id) {
+        return hawser.resolve(id);
+    }
+
+    @Override
+    public CompletableFuture<Resolution> resolveAsync(TransactionId id) {
+        return hawser.resolveAsync(id);
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        return hawser.snapshot();
+    }
+
+    @Override
+    public <T extends @Nullable Object> T read(Function<Snapshot, T> block) {
+        return hawser.read(block);
+    }
+
+    @Override
+    public Subscription watch(Executor executor, Watcher watcher) {
+        return hawser.watch(executor, watcher);
+    }
+
+    @Override
+    public ConnectionState state() {
+        return hawser.state();
+    }
+
+    @Override
+    public Subscription watchState(Executor executor, Consumer<ConnectionState> listener) {
+        return hawser.watchState(executor, listener);
+    }
+
+    @Override
+    public String admin(String command, String argumentsJson) {
+        return hawser.admin(command, argumentsJson);
+    }
+
+    @Override
+    public void close() {
+        hawser.close();
+    }
+}
