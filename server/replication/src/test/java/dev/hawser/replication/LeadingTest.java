@@ -36,6 +36,18 @@ class LeadingTest {
     }
 
     @Test
+    void aFollowerAppliesALongCommandWhileItsLeaderIsBusyWithIt() {
+        Node leader = cluster.node(1);
+        leader.ledger().afterApply(() -> leader.loop().pauseFor(Micros.ofMillis(100)));
+
+        cluster.commit(0, 1, 3 * cluster.settings().entryBytes());
+        cluster.runMillis(50);
+
+        assertThat(List.of(cluster.node(2), cluster.node(3)))
+                .anyMatch(node -> node.ledger().count() == cluster.committed());
+    }
+
+    @Test
     void aLeaderThatIsCutOffGivesUp() {
         cluster.network().isolate(1);
 

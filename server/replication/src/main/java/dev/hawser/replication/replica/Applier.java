@@ -25,6 +25,7 @@ final class Applier {
 
     private final Context context;
     private final StateMachine machine;
+    private final Runnable tellFollowers;
     private final ArrayDeque<Entry> committed = new ArrayDeque<>();
     private final List<byte[]> parts = new ArrayList<>();
     private CheckpointHeader beforeCommand;
@@ -35,8 +36,11 @@ final class Applier {
     private @Nullable Position termOpening;
     private boolean leading;
     private boolean slicePosted;
+    private long toldIndex;
 
-    Applier(Context context, StateMachine machine, CheckpointHeader base) {
+    /** Takes a task that tells the followers how far the log is committed. */
+    Applier(Context context, StateMachine machine, CheckpointHeader base, Runnable tellFollowers) {
+        this.tellFollowers = tellFollowers;
         this.context = context;
         this.machine = machine;
         this.beforeCommand = base;
@@ -103,13 +107,31 @@ final class Applier {
         }
         long endMicros = context.loop.nowMicros() + SLICE_MICROS;
         do {
+            if (pausesForFollowers(committed.element())) {
+                break;
+            }
             apply(committed.remove());
         } while (!committed.isEmpty() && context.loop.nowMicros() < endMicros);
         if (!committed.isEmpty()) {
             slicePosted = true;
             // A timer, as a loop may run all posted tasks before it looks at its timers and connections.
-            context.loop.schedule(1, () -> context.step(() -> slicePosted = false));
+            // It is set by a posted task, so that the messages which were posted before have left by then.
+            context.loop.execute(() -> context.loop.schedule(1, () -> context.step(() -> slicePosted = false)));
         }
+    }
+
+    /**
+     * A command of several parts takes long to apply, and a follower acknowledges nothing meanwhile. If it heard of the commit only
+     * after the leader had finished, the group would stand still for twice that time. So the leader first lets the news out.
+     */
+    private boolean pausesForFollowers(Entry next) {
+        boolean endsLongCommand = !parts.isEmpty() && next.operation() instanceof Operation.Part part && part.last();
+        if (!leading || !endsLongCommand || toldIndex == next.index()) {
+            return false;
+        }
+        toldIndex = next.index();
+        tellFollowers.run();
+        return true;
     }
 
     private void apply(Entry entry) {

@@ -221,7 +221,7 @@ final class Leadership implements Raft.Sender {
         }
     }
 
-    private void sendCommitNotices() {
+    void sendCommitNotices() {
         noticePlanned = false;
         for (Follower follower : followers.values()) {
             if (!ended && follower.lacksCommitIndex()) {

@@ -41,7 +41,7 @@ final class Participant {
             Runnable stop) {
         this.context = context;
         this.receiver = receiver;
-        applier = new Applier(context, machine, base.header());
+        applier = new Applier(context, machine, base.header(), this::sendCommitNotices);
         raft = new Raft(
                 context.self,
                 base.header(),
@@ -195,5 +195,11 @@ final class Participant {
                 members.learners(),
                 waitingFor,
                 context.log.isIncomplete());
+    }
+
+    private void sendCommitNotices() {
+        if (leadership != null) {
+            leadership.sendCommitNotices();
+        }
     }
 }
