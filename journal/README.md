@@ -74,3 +74,4 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [true-answers](true-answers.md) | How is an effect ordered after its cause, and what is a call told when it runs out of time? |
 | [hostile-clients](hostile-clients.md) | What keeps one client, or one command, from stopping servers? |
 | [seeing-a-slow-server](seeing-a-slow-server.md) | How do probes, `status` and alerts notice a server that answers but does not keep up? |
+| [large-commits](large-commits.md) | Why does a commit of 5 MB hold up other writers? |
