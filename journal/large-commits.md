@@ -2,7 +2,7 @@
 
 An outside check found that a commit of 5 MB stalled unrelated shares for 150 to 210 ms. The target was a p99 under 50 ms for writers of other keys. **It is met for large objects and in other groups, and missed in the same group for many small objects.**
 
-One process made a commit of 5 MB each second. Six others, one for each group, each added to a counter 100 times a second. There were three servers on one machine of 32 cores, shared with other work. All figures are single runs of 12 to 15 s.
+One process made a commit of 5 MB each second. Six others, one for each group, each added to a counter 100 times a second. There were three servers on one machine of 32 cores, shared with other work. All figures are single runs of 10 to 15 s.
 
 ## Where the time went
 
