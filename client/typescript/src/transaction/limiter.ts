@@ -2,7 +2,7 @@ import { TUNING } from '../tuning.js';
 import type { WaitForecast } from './wait-forecast.js';
 
 /** Below 1, so that some attempts are quick whenever the delay is only a queue. */
-const FLOOR = 0.75;
+const FLOOR = 0.9;
 /** The cost of a wider limit shows a second later, as calls that await turns, so a large step would overshoot. */
 const GROWTH_PER_ROUND = 1 / 32;
 /** Calls that await turns take up no more of the limit. The rest is for new work, which may not need their keys. */

@@ -12,7 +12,7 @@ const PERIODS_OF_A_TREND = 3;
  *
  * The wait is that of the queue and its *excess*, at the queue's *capacity*. The capacity is the best rate of any recent period, so
  * a slow spell is not believed at once. The excess is how much more has arrived than that serves, since the work in hand began to
- * grow. Nothing is refused while it does not grow.
+ * grow. It counts many times over once the growth has outlasted the memory. Nothing is refused while it does not grow.
  */
 export class WaitForecast {
   #servedInPeriods: number[] = [];
@@ -56,8 +56,10 @@ export class WaitForecast {
   predictedWaitMs(waiting: number, hopedPerMs: number): number {
     const { periods } = this.#growing;
     if (periods < PERIODS_OF_A_TREND) return 0;
-    const perMs = Math.max(this.capacityPerMs, periods < PERIODS ? hopedPerMs : 0);
-    return (waiting + Math.max(0, this.#sinceGrowing.arrived - perMs * this.#sinceGrowing.ms)) / perMs;
+    const isLasting = periods >= PERIODS;
+    const perMs = Math.max(this.capacityPerMs, isLasting ? 0 : hopedPerMs);
+    const excess = Math.max(0, this.#sinceGrowing.arrived - perMs * this.#sinceGrowing.ms);
+    return (waiting + excess * (isLasting ? PERIODS : 1)) / perMs;
   }
 
   /** Returns when a call that is refused now should be tried again: once those that wait are served, and the forecast is new. */
@@ -75,10 +77,9 @@ export class WaitForecast {
     this.#servedInPeriods = [...this.#servedInPeriods, ...ended].slice(-PERIODS);
     this.#mostServed = Math.max(...this.#servedInPeriods);
     const growth = this.#growthTo(inHand);
-    this.#growing =
-      growth > 0
-        ? { periods: this.#growing.periods + periods, arrived: this.#growing.arrived + served + growth }
-        : { periods: 0, arrived: 0 };
+    if (growth > 0)
+      this.#growing = { periods: this.#growing.periods + periods, arrived: this.#growing.arrived + served + growth };
+    else if (growth < 0 || inHand === 0) this.#growing = { periods: 0, arrived: 0 };
     this.#period = { startMs: startMs + periods * PERIOD_MS, inHand, served: 0, refused: 0 };
   }
 }

@@ -15,7 +15,7 @@ import dev.hawser.kernel.runtime.WaitForecast;
  */
 final class Limiter {
     /** Below 1, so that some attempts are quick whenever the delay is only a queue. */
-    private static final double FLOOR = 0.75;
+    private static final double FLOOR = 0.9;
 
     /** The cost of a wider limit shows a second later, as calls that await turns, so a large step would overshoot. */
     private static final double GROWTH_PER_ROUND = 1.0 / 32;

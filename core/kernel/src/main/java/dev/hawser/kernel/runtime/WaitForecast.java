@@ -7,8 +7,8 @@ package dev.hawser.kernel.runtime;
  * <p>The wait is predicted from two things. The first is the queue's <i>capacity</i>: the best rate at which it was served in
  * any recent period. A stall or a slow spell, as under a new leader, is therefore believed only once it has outlasted that
  * memory. The second is the <i>excess</i>: how much more has arrived than that capacity serves, since the work in hand began to
- * grow. An overload is expected to last as long again, so the excess is added to the queue. The longer it lasts, the shorter
- * the queue that is kept, and the sooner all is normal when it ends.
+ * grow. An overload is expected to last as long again, so the excess is added to the queue. Once it has outlasted the memory, it is
+ * expected to last many times as long. Only a short queue is then kept, and all is normal soon after it ends.
  *
  * <p>Nothing is refused while the work in hand does not grow. So a burst, or a caller that keeps a fixed number of calls in
  * progress, only waits, and refusals stop when the overload does. Refused calls count as growth, or refusing would hide its own cause.
@@ -72,8 +72,14 @@ public final class WaitForecast {
             mostServed = Math.max(mostServed, inPeriod);
         }
         int growth = inHand - inHandAtStart + refused;
-        growingPeriods = growth > 0 ? growingPeriods + periods : 0;
-        arrivedInGrowingPeriods = growth > 0 ? arrivedInGrowingPeriods + served + growth : 0;
+        // Where calls are few, many a period of an overload brings no change, and such a period says nothing either way.
+        if (growth > 0) {
+            growingPeriods += periods;
+            arrivedInGrowingPeriods += served + growth;
+        } else if (growth < 0 || inHand == 0) {
+            growingPeriods = 0;
+            arrivedInGrowingPeriods = 0;
+        }
         periodStartMicros += periods * periodMicros;
         inHandAtStart = inHand;
         served = 0;
@@ -95,9 +101,10 @@ public final class WaitForecast {
         if (growingPeriods < PERIODS_OF_A_TREND) {
             return 0;
         }
-        double perMicro = Math.max(capacityPerMicro(), growingPeriods < PERIODS ? hopedPerMicro : 0);
+        boolean isLasting = growingPeriods >= PERIODS;
+        double perMicro = Math.max(capacityPerMicro(), isLasting ? 0 : hopedPerMicro);
         double excess = Math.max(0, arrivedWhileGrowing - perMicro * growingMicros);
-        return perMicro == 0 ? Long.MAX_VALUE : (long) ((waiting + excess) / perMicro);
+        return perMicro == 0 ? Long.MAX_VALUE : (long) ((waiting + excess * (isLasting ? PERIODS : 1)) / perMicro);
     }
 
     /** Returns when a call that is refused now should be tried again: once those that wait are served, and the forecast is new. */

@@ -34,6 +34,13 @@ class WaitForecastTest {
     }
 
     @Test
+    void onceAnOverloadHasOutlastedTheMemoryOnlyAShortQueueIsKept() {
+        run(7, 15, 10);
+
+        assertThat(forecast.predictedWaitMicros(ALWAYS_TAKEN, 0)).isGreaterThan(DEADLINE_MICROS);
+    }
+
+    @Test
     void aMildOverloadIsRefusedToo() {
         run(120, 11, 10);
 
