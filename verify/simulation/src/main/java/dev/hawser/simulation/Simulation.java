@@ -65,7 +65,6 @@ public final class Simulation {
         Shape shape = Shape.draw(dice.fork());
         timeline.note(shape::toString);
         var cluster = new SimulatedCluster(shape, dice.fork(), timeline);
-        cluster.drawClientTunings();
         if (tracesMessages) {
             Wiretap.traceMessages(cluster);
         }

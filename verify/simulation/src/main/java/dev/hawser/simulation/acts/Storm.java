@@ -2,7 +2,6 @@ package dev.hawser.simulation.acts;
 
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.Fate;
-import dev.hawser.client.ClientTuning;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.model.MapSubject;
@@ -37,10 +36,7 @@ public final class Storm {
     public void play() {
         stage.timeline().note(() -> "act: a storm on " + hotShares);
         for (int left = stage.dice().between(3, 6); left > 0; left--) {
-            // Fairness, unlike the other promises, does rest on the tuning.
-            SimulatedClient writer = stage.cluster()
-                    .newClient(
-                            stage.dice().oneOf(0, 0, 50, 5_000), stage.cluster().gateways(), ClientTuning.DEFAULT);
+            SimulatedClient writer = stage.cluster().newClient(stage.dice().oneOf(0, 0, 50, 5_000));
             stage.cluster().await(writer.open(hotShares), Stage.RECOVERY_MICROS, writer + " opens " + hotShares);
             writers.add(writer);
         }

@@ -39,7 +39,6 @@ public final class SimulatedCluster {
     private final List<SimulatedServer> servers = new ArrayList<>();
     private int serverCount;
     private int clientCount;
-    private boolean drawsClientTunings;
     private boolean drawsServerTunings;
     private int addedGroups;
     private long clockJumpsMicros;
@@ -121,11 +120,6 @@ public final class SimulatedCluster {
         servers.remove(server);
     }
 
-    /** Has some of the processes that start from now on tuned at random. */
-    public void drawClientTunings() {
-        drawsClientTunings = true;
-    }
-
     /** Restarts the running servers. From now on each start draws absurd tunables of its own, or else takes the shape's again. */
     public void restartWithAbsurdTunings(boolean absurd) {
         drawsServerTunings = absurd;
@@ -152,11 +146,15 @@ public final class SimulatedCluster {
 
     /** Starts a process that is given only some of the gateways. */
     public SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given) {
-        boolean drawn = drawsClientTunings && dice.chance(0.3);
-        return newClient(bodyLagMicros, given, drawn ? ClientTunings.draw(dice) : ClientTuning.DEFAULT);
+        return newClient(bodyLagMicros, given, ClientTuning.DEFAULT);
     }
 
-    public SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given, ClientTuning tuning) {
+    /** Starts a process that may be tuned at random. The acts that bound progress start theirs with the shipped tuning. */
+    public SimulatedClient newClientOfAnyTuning(int bodyLagMicros) {
+        return newClient(bodyLagMicros, gateways(), dice.chance(0.5) ? ClientTunings.draw(dice) : ClientTuning.DEFAULT);
+    }
+
+    private SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given, ClientTuning tuning) {
         double clockRate = 1 + dice.between(-20, 20) / 1_000.0;
         var process = new SimulatedProcess(timeline, dice.fork(), "client" + ++clientCount, clockRate);
         List<String> addresses =

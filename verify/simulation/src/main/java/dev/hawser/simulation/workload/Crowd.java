@@ -23,7 +23,7 @@ public final class Crowd {
 
     /** Starts one more application. */
     public void add() {
-        SimulatedClient client = cluster.newClient(dice.oneOf(0, 50, 2_000));
+        SimulatedClient client = cluster.newClientOfAnyTuning(dice.oneOf(0, 50, 2_000));
         applications.add(new Application(audit, mix, client, this::clients, dice.fork()));
     }
 
