@@ -75,3 +75,5 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [hostile-clients](hostile-clients.md) | What keeps one client, or one command, from stopping servers? |
 | [seeing-a-slow-server](seeing-a-slow-server.md) | How do probes, `status` and alerts notice a server that answers but does not keep up? |
 | [large-commits](large-commits.md) | Why does a commit of 5 MB hold up other writers? |
+| [deleting-in-the-client](deleting-in-the-client.md) | What was deleted from the client's transactions, and who owns a call's state? |
+| [admission](admission.md) | Can one limit and one rule replace five classes for overload? |

@@ -1,5 +1,7 @@
 # Overload, herds and pileups
 
+The window, the backlogs and the allowance for slow spells have since been replaced: see [admission](admission.md).
+
 Every figure here is from a machine whose load average was between 35 and 150 on 32 cores, from other work. Unless stated, the run is
 `peak --scale 0.03` (95 processes, about 2,000 commits a second), with three servers pinned to three cores and the driver to nine. The other work
 used those cores too, so **capacity drifted during a run by more than the 10% that the goodput target allows**. Single runs; read them for their shape.

@@ -1,5 +1,7 @@
 # A slow spell is no overload
 
+The window, the backlogs and the allowance for slow spells have since been replaced: see [admission](admission.md).
+
 ## The problem
 
 A rolling restart must fail no transaction, and [one](operator-drill.md#the-third-drill) had 147 refused as overload while a server took its leads back. The client's queue already tolerated "two seconds of work".

@@ -1,5 +1,7 @@
 # Why the rate swung in an overload
 
+The window, the backlogs and the allowance for slow spells have since been replaced: see [admission](admission.md).
+
 ## The problem
 
 Goodput must stay at 90% of capacity, and [on a quiet machine](overload.md#on-a-quiet-machine) it was 93, 77 and 66%. We had suspected the allowance for slow spells. This time we looked: at each kind of thread's processor

@@ -72,7 +72,8 @@ public final class WaitForecast {
             mostServed = Math.max(mostServed, inPeriod);
         }
         int growth = inHand - inHandAtStart + refused;
-        // Where calls are few, many a period of an overload brings no change, and such a period says nothing either way.
+        // Where calls are few, many a period of an overload brings no change, and such a period says nothing either
+        // way.
         if (growth > 0) {
             growingPeriods += periods;
             arrivedInGrowingPeriods += served + growth;
