@@ -48,3 +48,9 @@ believed to be a version if the fields are declared nullable, or if another obje
 
 `model.test.ts` makes random transactions of an old and a new program, has either client play each on a real server, and compares the share with a model of 50 lines after every one.
 Against the TypeScript client of 0.2.0, all four seeds failed.
+
+## What real machines showed
+
+The first table of records that had been read was one list under one lock, which was hashed and cleared out after each garbage collection. The microbenchmark above made that look cheap. In full `peak`, with
+158 processes to a JVM, millions of records died in each collection, and every body in the JVM then waited for the lock. The trace showed it at once: a body's p99 was 200 ms, while the generator was on time.
+The figures above are of that version. The table is now in 256 stripes, each of which drops its dead only when it fills.

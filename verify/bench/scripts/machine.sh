@@ -129,7 +129,8 @@ note_counters() {
   cat /proc/uptime /proc/stat >"$out/$1.machine"
   [[ $role != driver ]] || return 0
   cat /proc/"$server"/task/*/stat >"$out/$1.threads" 2>/dev/null || true
-  ss -OHtin state established >"$out/$1.sockets"
+  ss -OHtin state established |
+    awk '{ line = $1 " " $2 " " $3 " " $4; for (i = 5; i <= NF; i++) if ($i ~ /^(bytes_sent|bytes_received|segs_out):/) line = line " " $i; print line }' >"$out/$1.sockets"
   curl -s --max-time 2 "http://127.0.0.1:$MONITOR_PORT/metrics" | gzip >"$out/$1.metrics.gz" || true
 }
 

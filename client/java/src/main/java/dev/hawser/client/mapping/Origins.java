@@ -1,14 +1,9 @@
 package dev.hawser.client.mapping;
 
-import java.lang.ref.Reference;
-import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,86 +11,102 @@ import org.jspecify.annotations.Nullable;
  * room for those itself, and may be put anywhere at any later time, so they are kept here for as long as it lives.
  *
  * <p>A record with nothing hidden is remembered too. Put over another object, it must replace that object's hidden fields,
- * where an equal record that the application built would be an edit and keep them. Nearly all records are of this sort,
- * die young and are never asked about. So they are only listed, and are hashed if they outlive a garbage collection or
- * somebody asks. Any thread may use this.
+ * where an equal record that the application built would be an edit and keep them.
+ *
+ * <p>Millions of records may be read between two garbage collections, and nearly all then die at once. So the table is in many small
+ * stripes, and each drops its dead only when it fills. No thread ever waits for more than one stripe's work. Any thread may use this.
  */
 final class Origins {
-    private static final Origins OF_PROCESS = new Origins();
-
-    private final Map<Identity, byte[]> hiddenByRecord = new ConcurrentHashMap<>();
-    private final Set<Identity> hashed = new HashSet<>();
-    private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
-    private List<Reference<Object>> listed = new ArrayList<>();
-
-    /** Cleared by the next garbage collection. */
-    private Reference<Object> canary = new WeakReference<>(new Object());
+    private static final int STRIPE_BITS = 8;
+    private static final List<Stripe> STRIPES =
+            Stream.generate(Stripe::new).limit(1 << STRIPE_BITS).toList();
 
     private Origins() {}
 
     /** Notes that a record was read, and from which fields if a part of them is hidden from it. */
     static void remember(Object record, byte @Nullable [] hiding) {
-        if (hiding != null) {
-            OF_PROCESS.hiddenByRecord.put(new Identity(record, OF_PROCESS.collected), hiding);
-        }
-        OF_PROCESS.list(new WeakReference<>(record));
+        int hash = System.identityHashCode(record);
+        stripeOf(hash).add(new Origin(record, hash, hiding));
     }
 
     /** Returns the fields that this very instance was read from, or null unless a part of them is hidden from it. */
     static byte @Nullable [] hiddenFrom(Object record) {
-        return OF_PROCESS.hiddenByRecord.isEmpty() ? null : OF_PROCESS.hiddenByRecord.get(new Identity(record, null));
+        Origin origin = find(record);
+        return origin == null ? null : origin.hiding;
     }
 
-    /** Returns whether this very instance was read, and not built by the application. Ask only if the answer matters. */
+    /** Returns whether this very instance was read, and not built by the application. */
     static boolean wasRead(Object record) {
-        return OF_PROCESS.contains(new Identity(record, null));
+        return find(record) != null;
     }
 
-    private synchronized void list(Reference<Object> record) {
-        if (canary.refersTo(null)) {
-            canary = new WeakReference<>(new Object());
-            settle();
+    private static @Nullable Origin find(Object record) {
+        int hash = System.identityHashCode(record);
+        return stripeOf(hash).find(record, hash);
+    }
+
+    private static Stripe stripeOf(int hash) {
+        return STRIPES.get(hash & (STRIPES.size() - 1));
+    }
+
+    private static final class Origin extends WeakReference<Object> {
+        final int hash;
+        final byte @Nullable [] hiding;
+
+        Origin(Object record, int hash, byte @Nullable [] hiding) {
+            super(record);
+            this.hash = hash;
+            this.hiding = hiding;
         }
-        listed.add(record);
     }
 
-    private synchronized boolean contains(Identity record) {
-        settle();
-        return hashed.contains(record);
-    }
+    /** A hash table by identity, with linear probing. It is never more than half full. */
+    private static final class Stripe {
+        private static final int LEAST_SLOTS = 16;
 
-    /** Hashes the listed records that are still alive, and forgets all that are not. */
-    private void settle() {
-        for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
-            hashed.remove((Identity) gone);
-            hiddenByRecord.remove((Identity) gone);
+        private @Nullable Origin[] slots = new Origin[LEAST_SLOTS];
+        private int count;
+
+        synchronized void add(Origin origin) {
+            if (2 * count >= slots.length) {
+                dropTheDead();
+            }
+            place(origin);
         }
-        for (Reference<Object> reference : listed) {
-            Object record = reference.get();
-            if (record != null) {
-                hashed.add(new Identity(record, collected));
+
+        synchronized @Nullable Origin find(Object record, int hash) {
+            for (int slot = firstSlot(hash); ; slot = nextSlot(slot)) {
+                Origin origin = slots[slot];
+                if (origin == null || (origin.hash == hash && origin.refersTo(record))) {
+                    return origin;
+                }
             }
         }
-        listed = new ArrayList<>();
-    }
 
-    private static final class Identity extends WeakReference<Object> {
-        private final int hash;
-
-        Identity(Object record, @Nullable ReferenceQueue<Object> queue) {
-            super(record, queue);
-            hash = System.identityHashCode(record);
+        private void dropTheDead() {
+            List<Origin> alive = Arrays.stream(slots)
+                    .filter(origin -> origin != null && !origin.refersTo(null))
+                    .toList();
+            slots = new Origin[Math.max(LEAST_SLOTS, 4 * Integer.highestOneBit(alive.size() * 3 / 2))];
+            count = 0;
+            alive.forEach(this::place);
         }
 
-        @Override
-        public int hashCode() {
-            return hash;
+        private void place(Origin origin) {
+            int slot = firstSlot(origin.hash);
+            while (slots[slot] != null) {
+                slot = nextSlot(slot);
+            }
+            slots[slot] = origin;
+            count++;
         }
 
-        @Override
-        public boolean equals(@Nullable Object other) {
-            Object record = get();
-            return this == other || (record != null && other instanceof Identity that && that.refersTo(record));
+        private int firstSlot(int hash) {
+            return (hash >>> STRIPE_BITS) & (slots.length - 1);
+        }
+
+        private int nextSlot(int slot) {
+            return (slot + 1) & (slots.length - 1);
         }
     }
 }
