@@ -67,6 +67,7 @@ const toGateway: ToGateway[] = [
   { kind: 'endTurn', id },
   { kind: 'resolve', request: 3, id },
   { kind: 'leave' },
+  { kind: 'mayMove', gateways: ['127.0.0.1:7400'] },
   { kind: 'stay' },
   { kind: 'have', view: time },
   { kind: 'askExcerpt', view: time },

@@ -29,6 +29,7 @@ export type ToGateway =
     }
   | { kind: 'endTurn'; id: TransactionId }
   | { kind: 'leave' }
+  | { kind: 'mayMove'; gateways: readonly string[] }
   | { kind: 'stay' }
   | { kind: 'have'; view: number }
   | { kind: 'askExcerpt'; view: number }
@@ -66,6 +67,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return writeId(out.byte(15).varint(message.request), message.id).i64(message.adopter);
     case 'leave':
       return out.byte(16);
+    case 'mayMove':
+      return out.byte(24).list(message.gateways, (to, address) => to.string(address));
     case 'stay':
       return out.byte(17);
     case 'have':

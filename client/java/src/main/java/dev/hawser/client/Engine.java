@@ -98,6 +98,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
+    public boolean holdsNothing() {
+        return views.holdsNothing();
+    }
+
+    @Override
     public void onWelcome(ToProcess.Welcome welcome) {
         ids.onLoggedTime(welcome.time());
         ids.onWelcome(welcome.owner(), loop.random());

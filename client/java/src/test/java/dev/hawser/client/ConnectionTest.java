@@ -159,7 +159,7 @@ class ConnectionTest extends ClientStory {
         loop.passMillis(100);
 
         assertThat(gateway.isLinked()).isFalse();
-        assertThat(client.trouble()).contains("more than its part").doesNotContain("failed");
+        assertThat(client.trouble()).contains("suits this process better").doesNotContain("failed");
     }
 
     @Test

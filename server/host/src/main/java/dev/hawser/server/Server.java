@@ -238,7 +238,6 @@ public final class Server {
         timers.add(loop.every(TICK_MICROS, this::tick));
         if (gateway != null) {
             gateway.start();
-            timers.add(gateway.keepEven(loop, control.liveness()::processesByGateway));
         }
     }
 
@@ -249,6 +248,9 @@ public final class Server {
         }
         if (replicas != null) {
             replicas.reconcile();
+        }
+        if (gateway != null) {
+            gateway.hear(catalog.gatewayLoads());
         }
         Directory directory = control.copy().latest();
         watchDisk();
@@ -262,11 +264,11 @@ public final class Server {
 
     private Heartbeats.Fitness fitness() {
         boolean takesProcesses = gateway != null && isReady();
-        int processes = gateway == null ? 0 : gateway.processes();
+        int load = gateway == null ? 0 : gateway.load();
         boolean full = heapLevel == Heap.Level.FULL;
         return replicas == null || shutdown.hasBegun() || !isDiskWorking()
-                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, processes, full)
-                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, processes, full);
+                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, full)
+                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, full);
     }
 
     private void watchDisk() {

@@ -16,8 +16,10 @@ import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.directory.group.ShareFinder;
+import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.placement.Control;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -32,6 +34,7 @@ final class ServerCatalog implements Catalog {
     private final Admin admin;
     private final ShareFinder finder;
     private volatile List<Integer> servers;
+    private volatile List<Member> serving = List.of();
     private volatile List<String> gateways = List.of();
     private volatile Map<Integer, String> gatewaysByServer = Map.of();
 
@@ -46,12 +49,36 @@ final class ServerCatalog implements Catalog {
     /** Takes each new version of the directory. */
     void learn(Layout layout) {
         servers = layout.members().stream().map(ServerEntry::id).toList();
-        List<Member> serving = layout.members().stream()
+        serving = layout.members().stream()
                 .filter(server -> server.member().gateway() && server.standing() == ServerEntry.Standing.ACTIVE)
                 .map(ServerEntry::member)
                 .toList();
         gateways = serving.stream().map(Member::address).toList();
         gatewaysByServer = serving.stream().collect(Collectors.toMap(Member::id, Member::address));
+    }
+
+    /** Returns the gateways by server, with what their heartbeats say. */
+    List<GatewayLoad> gatewayLoads() {
+        Map<Integer, Integer> loads = control.liveness().loadsByGateway();
+        return serving.stream()
+                .sorted(Comparator.comparingInt(Member::id))
+                .map(member -> new GatewayLoad(
+                        member.id(),
+                        member.address(),
+                        member.store(),
+                        loads.containsKey(member.id()),
+                        loads.getOrDefault(member.id(), 0)))
+                .toList();
+    }
+
+    @Override
+    public int shareCount() {
+        return control.copy().shares().count();
+    }
+
+    @Override
+    public int rankOf(ShareEntry share) {
+        return control.copy().shares().rankOf(share.id());
     }
 
     @Override
@@ -96,8 +123,8 @@ final class ServerCatalog implements Catalog {
     @Override
     public @Nullable ShareEntry share(String name) {
         Directory directory = control.copy().latest();
-        boolean serving = directory != null && directory.provenance().phase() == Provenance.Phase.SERVING;
-        return serving ? control.copy().shares().get(name) : null;
+        boolean isServing = directory != null && directory.provenance().phase() == Provenance.Phase.SERVING;
+        return isServing ? control.copy().shares().get(name) : null;
     }
 
     @Override

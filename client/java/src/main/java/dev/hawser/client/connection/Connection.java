@@ -247,6 +247,9 @@ public final class Connection {
         }
         cluster = welcome.cluster();
         itinerary.learn(welcome.gateways());
+        if (!settings.addresses().equals(List.of(from.address))) {
+            send(new ToGateway.MayMove(settings.addresses()));
+        }
         probe();
         health.review();
         listener.onWelcome(welcome);
@@ -264,16 +267,17 @@ public final class Connection {
 
     private void followReferral(Session crowded, List<String> gateways) {
         // An upload would have to start again, and a gateway that is not told the shares ahead would stall the view.
+        boolean isNew = listener.holdsNothing();
         boolean isCheap = !crowded.isUploading()
-                && listener.helloAhead(cluster, tokens.current()).role() == ToGateway.Hello.Role.SHORTCUT;
+                && (isNew || listener.helloAhead(cluster, tokens.current()).role() == ToGateway.Hello.Role.SHORTCUT);
         crowded.begin(new Move(
                 dialer,
                 isCheap ? itinerary.toFollow(gateways) : List.of(),
                 REFERRAL_TICKS,
                 () -> listener.helloAhead(cluster, tokens.current()),
                 address -> {
-                    itinerary.onReferralFollowed();
-                    moveAtOnce(crowded, address, "it has more than its part of the processes");
+                    itinerary.onReferralFollowed(isNew);
+                    moveAtOnce(crowded, address, "another suits this process better");
                 },
                 () -> send(new ToGateway.Stay())));
     }
@@ -326,6 +330,9 @@ public final class Connection {
 
         /** Says what the process holds, so that a gateway gets ready for it. This changes nothing in the process. */
         ToGateway.Hello helloAhead(long cluster, String token);
+
+        /** Tells whether the process has no share yet. */
+        boolean holdsNothing();
 
         /** A session has begun. Nothing that was sent before is known to it. */
         void onWelcome(ToProcess.Welcome welcome);

@@ -14,11 +14,15 @@ final class Itinerary {
     /** A gateway may seem well to its peers and yet drive its processes away. They go back only so often. */
     private static final long REFERRAL_REST_MICROS = Micros.ofSeconds(60);
 
+    /** Moves that cost nothing, as the process has no shares yet, do not count unless they go on. */
+    private static final int MAX_FREE_MOVES = 3;
+
     private final ClientSettings settings;
     private final Loop loop;
     private final Backoff backoff = new Backoff();
     private final Hops hops = new Hops();
     private @Nullable AddressBook addresses;
+    private int freeMoves;
     private long staysUntilMicros = Long.MIN_VALUE;
 
     Itinerary(ClientSettings settings, Loop loop) {
@@ -45,8 +49,10 @@ final class Itinerary {
                 : referred.stream().filter(this::isGiven).toList();
     }
 
-    void onReferralFollowed() {
-        staysUntilMicros = loop.nowMicros() + REFERRAL_REST_MICROS;
+    void onReferralFollowed(boolean heldNothing) {
+        if (!heldNothing || ++freeMoves > MAX_FREE_MOVES) {
+            staysUntilMicros = loop.nowMicros() + REFERRAL_REST_MICROS;
+        }
     }
 
     /** Returns where to send a scout, or null if every other gateway has one. */

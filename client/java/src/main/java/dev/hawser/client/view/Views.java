@@ -110,6 +110,10 @@ public final class Views {
         return new ToGateway.Hello(ToGateway.VERSION, cluster, token, receivedTime, resumed);
     }
 
+    public boolean holdsNothing() {
+        return byId.isEmpty();
+    }
+
     public void onWelcome() {
         for (int id : resumed) {
             if (!byId.containsKey(id)) {

@@ -166,6 +166,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Names the gateways to which the process would move. Until it has sent this, it is not referred. */
+    record MayMove(List<String> gateways) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(24).writeStrings(gateways);
+        }
+    }
+
     /** Answers {@code Referral}: the process will not move. */
     record Stay() implements ToGateway {
         @Override
@@ -252,6 +260,7 @@ public sealed interface ToGateway extends Message {
             case 18 -> new AskExcerpt(in.readVarint());
             case 19 -> new Hurry(in.readVarint());
             case 20 -> new Waited(TxId.read(in), in.readVarint());
+            case 24 -> new MayMove(in.readList(ByteReader::readString));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

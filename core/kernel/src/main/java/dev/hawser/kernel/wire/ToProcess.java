@@ -162,7 +162,7 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    /** Asks the process to move to one of some gateways that have far fewer, the emptiest first, or else to send {@code Stay}. */
+    /** Asks the process to move to the first of some gateways that will have it, or else to send {@code Stay}. */
     record Referral(List<String> gateways) implements ToProcess {
         @Override
         public void write(ByteWriter out) {

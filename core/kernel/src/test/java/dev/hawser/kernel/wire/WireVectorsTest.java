@@ -88,6 +88,7 @@ class WireVectorsTest {
         messages.put("renew", new ToGateway.Renew("newer"));
         messages.put("admin", new ToGateway.Admin(4, "status", "{}"));
         messages.put("leave", new ToGateway.Leave());
+        messages.put("mayMove", new ToGateway.MayMove(List.of("127.0.0.1:7400")));
         messages.put("stay", new ToGateway.Stay());
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));

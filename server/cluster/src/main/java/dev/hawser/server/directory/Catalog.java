@@ -25,6 +25,11 @@ public interface Catalog extends Roster {
     /** Returns the server's address if it is one of {@link #gateways}, and else the empty string. */
     String gatewayOn(int server);
 
+    int shareCount();
+
+    /** Returns how many shares come before this one in the order of names, in which numbers count by their value. */
+    int rankOf(ShareEntry share);
+
     @Nullable
     ShareEntry share(String name);
 

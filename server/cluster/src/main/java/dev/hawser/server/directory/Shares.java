@@ -25,6 +25,9 @@ public final class Shares {
     private final Tree<ShareEntry> byName;
     private final Tree<ShareEntry> byNaturalKey;
 
+    /** By id. They are worked out when first asked for, as most versions are never asked. */
+    private volatile int @Nullable [] ranks;
+
     private Shares(List<ShareEntry> byId, Tree<ShareEntry> byName, Tree<ShareEntry> byNaturalKey) {
         this.byId = byId;
         this.byName = byName;
@@ -55,6 +58,20 @@ public final class Shares {
 
     public @Nullable ShareEntry get(String name) {
         return name.length() <= MAX_NAME_BYTES ? byName.get(Key.of(name)) : null;
+    }
+
+    /** Returns how many shares come before this one in the natural order of names. One that is not known here comes last. */
+    public int rankOf(int id) {
+        int[] known = ranks;
+        if (known == null) {
+            known = new int[count() + 1];
+            Cursor<ShareEntry> cursor = byNaturalKey.scan(KeyRange.ORDINARY);
+            for (int rank = 0; cursor.next(); rank++) {
+                known[cursor.value().id()] = rank;
+            }
+            ranks = known;
+        }
+        return id < known.length ? known[id] : count();
     }
 
     /** Returns the shares whose names start with the prefix, by name. */

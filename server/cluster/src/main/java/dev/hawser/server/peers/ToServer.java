@@ -39,7 +39,7 @@ public sealed interface ToServer extends Message {
             boolean takesReplicas,
             List<Integer> fitToLead,
             boolean takesProcesses,
-            int processes,
+            int load,
             boolean full)
             implements ToServer {
         @Override
@@ -51,7 +51,7 @@ public sealed interface ToServer extends Message {
                     .writeBoolean(takesReplicas)
                     .writeInts(fitToLead)
                     .writeBoolean(takesProcesses)
-                    .writeVarint(processes)
+                    .writeVarint(load)
                     .writeBoolean(full);
         }
     }

@@ -2,11 +2,12 @@ package dev.hawser.server.gateway;
 
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.affinity.GatewayLoad;
+import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Counts;
@@ -18,12 +19,8 @@ import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Leaders;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** Serves processes: one hub that follows groups, and one lane of sessions on each of some loops. */
@@ -31,10 +28,8 @@ public final class Gateway {
     private final Loop hubLoop;
     private final Hub hub;
     private final Reception reception;
-    private final Catalog catalog;
-    private final Balance balance;
+    private final Loads loads;
     private final List<Lane> lanes = new ArrayList<>();
-    private int referringLane;
 
     /** Makes a gateway that does nothing until it is started. The hub's loop may also be a lane's. */
     public Gateway(
@@ -48,8 +43,7 @@ public final class Gateway {
             Loop hubLoop,
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
-        this.catalog = catalog;
-        this.balance = new Balance(mesh.self(), settings.unevenMicros());
+        this.loads = new Loads(mesh.self(), settings.affinity(), hubLoop::nowMicros);
         this.hub = new Hub(settings, hubLoop, mesh, clock, leaders, catalog);
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(
@@ -65,7 +59,7 @@ public final class Gateway {
                 reception,
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
                 new AtomicLong(),
-                new AtomicInteger());
+                loads);
         for (Loop loop : laneLoops) {
             lanes.add(new Lane(lanes.size(), loop, shared));
         }
@@ -92,28 +86,14 @@ public final class Gateway {
         return hub.baseBytes();
     }
 
-    /** Returns how many processes have their main session here. Any thread may call it. */
-    public int processes() {
-        return reception.processes();
+    /** Returns the load of the processes that have their main session here. Any thread may call it. */
+    public int load() {
+        return loads.ownLoad();
     }
 
-    /** Keeps referring processes to gateways that have far fewer. It is called on a loop on which the counts can be had. */
-    public Timer keepEven(Loop loop, Supplier<Map<Integer, Integer>> processesByServer) {
-        return loop.every(Balance.ROUND_MICROS, () -> referSome(processesByServer.get(), loop.nowMicros()));
-    }
-
-    private void referSome(Map<Integer, Integer> processesByServer, long nowMicros) {
-        Map<Integer, Integer> serving = new TreeMap<>(processesByServer);
-        serving.keySet().removeIf(server -> catalog.gatewayOn(server).isEmpty());
-        Balance.Advice advice = balance.review(serving, nowMicros);
-        if (advice != null) {
-            List<String> addresses =
-                    advice.servers().stream().map(catalog::gatewayOn).toList();
-            // The lanes take it in turns, so that they stay even too.
-            referringLane = (referringLane + 1) % lanes.size();
-            Lane lane = lanes.get(referringLane);
-            lane.loop().execute(() -> lane.refer(addresses, advice.atOnce()));
-        }
+    /** Takes the latest news of all the cluster's gateways, by server, to refer processes by. Any thread may call it. */
+    public void hear(List<GatewayLoad> gateways) {
+        loads.hear(gateways);
     }
 
     /** Lets commits in flight finish, and sends every process elsewhere. Any thread may call it. */

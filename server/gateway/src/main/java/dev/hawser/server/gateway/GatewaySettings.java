@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.gateway.affinity.AffinitySettings;
 import java.util.function.Consumer;
 
 /**
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
  *     the net change and not a fresh copy
  * @param idleShareMicros how long the copy of a share is kept after its last session has gone
  * @param silenceMicros how long a session may go without sending anything or taking any of what waits for it
- * @param unevenMicros how long another gateway must have had far fewer processes before some are referred to it
+ * @param affinity how processes are spread over the gateways
  * @param maxSessions how many sessions the gateway serves
  * @param commitsPerSession how many commits of one session may be in flight
  * @param commitsPerLane how many commits of all a lane's sessions may be in flight
@@ -27,7 +28,7 @@ public record GatewaySettings(
         long deleteRetentionMicros,
         long idleShareMicros,
         long silenceMicros,
-        long unevenMicros,
+        AffinitySettings affinity,
         int maxSessions,
         int commitsPerSession,
         int commitsPerLane) {
@@ -40,7 +41,7 @@ public record GatewaySettings(
             Micros.ofSeconds(60),
             Micros.ofSeconds(60),
             Micros.ofSeconds(10),
-            Micros.ofSeconds(15),
+            AffinitySettings.DEFAULT,
             20_000,
             8_192,
             16_384);
@@ -67,8 +68,8 @@ public record GatewaySettings(
         });
     }
 
-    public GatewaySettings withUneven(long micros) {
-        return with(draft -> draft.unevenMicros = micros);
+    public GatewaySettings withSteady(long micros) {
+        return with(draft -> draft.affinity = affinity.withSteady(micros));
     }
 
     public GatewaySettings withLimits(int sessions, int perSession, int perLane) {
@@ -94,7 +95,7 @@ public record GatewaySettings(
         long deleteRetentionMicros = deleteRetentionMicros();
         long idleShareMicros = idleShareMicros();
         long silenceMicros = silenceMicros();
-        long unevenMicros = unevenMicros();
+        AffinitySettings affinity = affinity();
         int maxSessions = maxSessions();
         int commitsPerSession = commitsPerSession();
         int commitsPerLane = commitsPerLane();
@@ -108,7 +109,7 @@ public record GatewaySettings(
                     deleteRetentionMicros,
                     idleShareMicros,
                     silenceMicros,
-                    unevenMicros,
+                    affinity,
                     maxSessions,
                     commitsPerSession,
                     commitsPerLane);

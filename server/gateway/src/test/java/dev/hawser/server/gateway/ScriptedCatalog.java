@@ -64,6 +64,16 @@ final class ScriptedCatalog implements Catalog {
         return "server" + server;
     }
 
+    @Override
+    public int shareCount() {
+        return shares.size();
+    }
+
+    @Override
+    public int rankOf(ShareEntry share) {
+        return share.id() - 1;
+    }
+
     private @Nullable ShareEntry share(int id) {
         return id >= 1 && id <= shares.size() ? shares.get(id - 1) : null;
     }

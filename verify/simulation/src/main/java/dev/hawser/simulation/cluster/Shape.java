@@ -127,7 +127,7 @@ public record Shape(
         return GatewaySettings.DEFAULT
                 .withLimits(100, dice.oneOf(4, 100, 100), dice.oneOf(20, 200, 200))
                 .withBeat(millisBetween(dice, 20, 200))
-                .withUneven(millisBetween(dice, 1, 2_000))
+                .withSteady(millisBetween(dice, 1, 2_000))
                 .withTail(millisBetween(dice, 20, 5_000), (int) dice.scaled(200, 50_000))
                 .withRetentions(millisBetween(dice, 100, 20_000), millisBetween(dice, 50, 20_000));
     }

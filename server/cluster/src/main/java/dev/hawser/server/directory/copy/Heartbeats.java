@@ -59,7 +59,7 @@ public final class Heartbeats {
 
     /** What this server can take on, as its heartbeat tells it. */
     public record Fitness(
-            boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int processes, boolean full) {}
+            boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int load, boolean full) {}
 
     public Timer start() {
         beat();
@@ -130,7 +130,7 @@ public final class Heartbeats {
                 now.takesReplicas(),
                 now.fitToLead(),
                 now.takesProcesses(),
-                now.processes(),
+                now.load(),
                 now.full());
     }
 

@@ -64,13 +64,13 @@ public final class Liveness {
                 && isSteady(server);
     }
 
-    /** Returns how many processes each gateway serves, of those that are up and ready for more. */
-    public Map<Integer, Integer> processesByGateway() {
+    /** Returns the load of each gateway, of those that are up and ready for more. */
+    public Map<Integer, Integer> loadsByGateway() {
         Map<Integer, Integer> counts = new TreeMap<>();
         for (int server : byServer.keySet()) {
             Heard heard = ifUp(server);
             if (heard != null && heard.heartbeat().takesProcesses()) {
-                counts.put(server, heard.heartbeat().processes());
+                counts.put(server, heard.heartbeat().load());
             }
         }
         return counts;

@@ -12,6 +12,7 @@ import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
 import dev.hawser.server.gateway.frames.Pacer;
@@ -31,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
@@ -48,7 +48,6 @@ public final class Lane {
     private final Map<Long, Connection> connections = new LinkedHashMap<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final AtomicLong sessionNumbers;
-    private final Referrals referrals;
     private final Closing closing = new Closing(TICK_MICROS);
 
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
@@ -65,14 +64,13 @@ public final class Lane {
             Reception reception,
             MemoryBudget memory,
             AtomicLong sessionNumbers,
-            AtomicInteger undecidedReferrals) {}
+            Loads loads) {}
 
     /** Makes a lane. This alone may be done on any thread. */
     public Lane(int number, Loop loop, Shared shared) {
         this.loop = loop;
         this.leaders = shared.leaders;
         this.sessionNumbers = shared.sessionNumbers;
-        this.referrals = new Referrals(loop, shared.undecidedReferrals);
         this.courier = new Courier(shared.mesh, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, leaders, shared.hub, shared.meters);
         var counts = new Counts();
@@ -90,6 +88,7 @@ public final class Lane {
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new Origins(loop),
+                new Referrals(loop, shared.settings.affinity(), shared.catalog, shared.loads),
                 new SpareWriters(SPARE_WRITERS),
                 counts);
     }
@@ -106,6 +105,7 @@ public final class Lane {
             services.resolver().leaderChanged(group);
         });
         loop.every(TICK_MICROS, this::tick);
+        loop.every(Referrals.REVIEW_MICROS, services.referrals()::review);
     }
 
     public Link.Listener accept(Link link) {
@@ -113,18 +113,6 @@ public final class Lane {
                 sessionNumbers.incrementAndGet(), services, link, closed -> connections.remove(closed.number()));
         connections.put(connection.number(), connection);
         return connection;
-    }
-
-    /** Refers processes to other gateways, until so many of the whole gateway's have yet to move or to say that they stay. */
-    public void refer(List<String> gateways, int atOnce) {
-        List<Session> answering = new ArrayList<>();
-        for (Connection connection : connections.values()) {
-            Session session = connection.session();
-            if (session != null && !connection.isSilent()) {
-                answering.add(session);
-            }
-        }
-        referrals.refer(answering, gateways, atOnce);
     }
 
     /** Returns what completes once the gateway is draining and this lane has no session left. */
@@ -173,7 +161,6 @@ public final class Lane {
         services.turns().tick();
         services.resolver().tick();
         services.origins().tick();
-        referrals.tick();
         boolean inTouch = services.routes().hub().isInTouch();
         for (Connection connection : List.copyOf(connections.values())) {
             connection.tick(TICK_MICROS);

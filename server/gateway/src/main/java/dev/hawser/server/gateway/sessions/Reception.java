@@ -25,7 +25,6 @@ public final class Reception {
     private final Hub hub;
     private final Catalog catalog;
     private final AtomicInteger sessions = new AtomicInteger();
-    private final AtomicInteger processes = new AtomicInteger();
     private final Map<Integer, Integer> sessionsByOwner = new HashMap<>();
     private int identified;
     private volatile boolean draining;
@@ -49,15 +48,6 @@ public final class Reception {
 
     public void startDraining() {
         draining = true;
-    }
-
-    /** Returns how many sessions are neither shortcuts nor operators'. */
-    public int processes() {
-        return processes.get();
-    }
-
-    void countProcesses(int change) {
-        processes.addAndGet(change);
     }
 
     boolean isDraining() {

@@ -2,55 +2,197 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.affinity.AffinitySettings;
+import dev.hawser.server.gateway.affinity.Footprint;
+import dev.hawser.server.gateway.affinity.Loads;
+import dev.hawser.server.gateway.affinity.Ring;
+import dev.hawser.server.gateway.frames.FrameStream;
+import dev.hawser.server.gateway.lane.OpenShare;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Refers a lane's processes to other gateways. Each either moves or says that it stays, and is served as usual meanwhile. */
+/**
+ * Refers a lane's processes to the gateways where they belong. Each either moves or says that it stays. A process that asks for its
+ * first shares is referred at once, so that this gateway does not copy them in vain. The others are reviewed twice a second, and are
+ * served as usual meanwhile.
+ */
 final class Referrals {
+    static final long REVIEW_MICROS = Micros.ofMillis(500);
+
     /** A process looks for its next gateway for 10 s. */
     private static final long ANSWER_PATIENCE_MICROS = Micros.ofSeconds(12);
 
-    /** One that has stayed is left alone for this long, or until there is another gateway to go to. */
-    private static final long REST_MICROS = Micros.ofSeconds(60);
-
     private final Loop loop;
-    private final AtomicInteger undecidedInAllLanes;
-    private final List<Session> undecided = new ArrayList<>();
-    private List<String> lastGateways = List.of();
-    private long newGatewayAtMicros;
+    private final AffinitySettings settings;
+    private final Catalog catalog;
+    private final Loads loads;
+    private final Set<OfSession> sessions = new LinkedHashSet<>();
 
-    Referrals(Loop loop, AtomicInteger undecidedInAllLanes) {
+    Referrals(Loop loop, AffinitySettings settings, Catalog catalog, Loads loads) {
         this.loop = loop;
-        this.undecidedInAllLanes = undecidedInAllLanes;
+        this.settings = settings;
+        this.catalog = catalog;
+        this.loads = loads;
     }
 
-    /** Refers those that have been left alone for longest, until so many of the whole gateway's are undecided. */
-    void refer(List<Session> sessions, List<String> gateways, int atOnce) {
-        long now = loop.nowMicros();
-        if (!lastGateways.containsAll(gateways)) {
-            newGatewayAtMicros = now;
+    /** Only a process's main session counts as load, and is ever referred. */
+    OfSession newSession(boolean isMain, FrameStream frames, Consumer<ToProcess> send) {
+        var session = new OfSession(frames, send);
+        if (isMain) {
+            sessions.add(session);
+            session.onSharesChanged();
         }
-        lastGateways = gateways;
-        long restedBeforeMicros = Math.max(now - REST_MICROS, newGatewayAtMicros);
-        List<Session> chosen = sessions.stream()
-                .filter(session -> session.mayBeReferred() && session.referredAtMicros() < restedBeforeMicros)
-                .filter(session -> !undecided.contains(session))
-                .sorted(Comparator.comparingLong(Session::referredAtMicros))
-                .limit(Math.max(0, atOnce - undecidedInAllLanes.get()))
-                .toList();
-        undecidedInAllLanes.addAndGet(chosen.size());
-        undecided.addAll(chosen);
-        chosen.forEach(session -> session.referTo(gateways));
+        return session;
     }
 
-    void tick() {
+    void review() {
         long now = loop.nowMicros();
-        int before = undecided.size();
-        if (undecided.removeIf(
-                session -> !session.mayYetMove() || now - session.referredAtMicros() > ANSWER_PATIENCE_MICROS)) {
-            undecidedInAllLanes.addAndGet(undecided.size() - before);
+        Map<Set<String>, Ring> rings = new HashMap<>();
+        List<OfSession> movable = new ArrayList<>();
+        for (OfSession session : List.copyOf(sessions)) {
+            if (session.move != null && now - session.referredAtMicros > ANSWER_PATIENCE_MICROS) {
+                session.onStay();
+            } else if (session.move == null && !session.usable.isEmpty()) {
+                session.locate();
+                Ring ring = rings.computeIfAbsent(session.usable, loads::ring);
+                session.misfit = ring.misfit(session.footprint);
+                if (now >= session.restsUntilMicros) {
+                    movable.add(session);
+                }
+            }
+        }
+        movable.sort(Comparator.comparingDouble(session -> -session.misfit));
+        for (int i = 0; i < movable.size() && loads.hasRoomForMove(); i++) {
+            OfSession session = movable.get(i);
+            if (session.refer(rings.computeIfAbsent(session.usable, loads::ring), false)) {
+                rings.clear();
+            }
+        }
+    }
+
+    private Footprint footprintOf(List<ShareEntry> shares) {
+        int[] ranks = shares.stream().mapToInt(catalog::rankOf).toArray();
+        return Footprint.of(ranks, catalog.shareCount());
+    }
+
+    /** What is known of one session. */
+    final class OfSession {
+        private final FrameStream frames;
+        private final Consumer<ToProcess> send;
+        private final List<Runnable> heldOpens = new ArrayList<>();
+        private Set<String> usable = Set.of();
+        private Footprint footprint = new Footprint(0, 0, 1);
+        private int shareCount;
+        private double misfit;
+        private boolean isNew;
+        private Loads.@Nullable Move move;
+        private long referredAtMicros;
+        private long restsUntilMicros = Long.MIN_VALUE;
+
+        private OfSession(FrameStream frames, Consumer<ToProcess> send) {
+            this.frames = frames;
+            this.send = send;
+            isNew = frames.heldCount() == 0;
+        }
+
+        /** Takes the addresses to which the process would move. Those that are no gateway's are not worth their memory. */
+        void onMayMove(List<String> addresses) {
+            usable = Set.copyOf(
+                    catalog.gateways().stream().filter(addresses::contains).toList());
+        }
+
+        /** Lets shares join the session, unless they are its first and the process would be better off with them elsewhere. */
+        void admit(List<ShareEntry> wanted, Runnable join) {
+            if (isNew && move == null && !usable.isEmpty() && sessions.contains(this)) {
+                setFootprint(footprintOf(wanted));
+                if (refer(loads.ring(usable), true)) {
+                    heldOpens.add(join);
+                }
+            } else if (!heldOpens.isEmpty()) {
+                heldOpens.add(join);
+            }
+            isNew = false;
+            if (heldOpens.isEmpty()) {
+                join.run();
+                onSharesChanged();
+            }
+        }
+
+        void onSharesChanged() {
+            if (sessions.contains(this)) {
+                setFootprint(
+                        new Footprint(Footprint.loadOf(frames.heldCount()), footprint.position(), footprint.width()));
+                // Locating sorts all the shares, so it is left to the next review.
+                shareCount = -1;
+                // More opens may follow, as when a process opens its shares one by one.
+                restsUntilMicros = Math.max(restsUntilMicros, loop.nowMicros() + 2 * REVIEW_MICROS);
+            }
+        }
+
+        void onStay() {
+            if (move != null) {
+                loads.cancel(move);
+                move = null;
+                restsUntilMicros = loop.nowMicros() + settings.restMicros();
+                releaseOpens();
+                onSharesChanged();
+            }
+        }
+
+        /** A process that has notice finds its next gateway by itself, and one that holds an open must not wait for that. */
+        void onNotice() {
+            usable = Set.of();
+            onStay();
+        }
+
+        void close() {
+            if (sessions.remove(this)) {
+                loads.addOwnLoad(-footprint.load());
+            }
+            if (move != null) {
+                loads.end(move);
+                move = null;
+            }
+            releaseOpens();
+        }
+
+        private void releaseOpens() {
+            List<Runnable> joins = List.copyOf(heldOpens);
+            heldOpens.clear();
+            joins.forEach(Runnable::run);
+        }
+
+        private void locate() {
+            if (shareCount != catalog.shareCount()) {
+                setFootprint(footprintOf(
+                        frames.heldShares().stream().map(OpenShare::entry).toList()));
+            }
+        }
+
+        private void setFootprint(Footprint next) {
+            loads.addOwnLoad(next.load() - footprint.load());
+            footprint = next;
+            shareCount = catalog.shareCount();
+        }
+
+        private boolean refer(Ring ring, boolean beforeFirstShares) {
+            Loads.Move begun = loads.beginMove(ring, footprint, beforeFirstShares);
+            if (begun != null) {
+                move = begun;
+                referredAtMicros = loop.nowMicros();
+                send.accept(new ToProcess.Referral(List.of(begun.address())));
+            }
+            return begun != null;
         }
     }
 }

@@ -37,11 +37,19 @@ final class Requests {
     private final Caller caller;
     private final FrameStream frames;
     private final Origins.OfSession origins;
+    private final Referrals.OfSession referrals;
     private final Budget.Account account;
     private final Loop loop;
     private final int maxOpenShares;
 
-    Requests(Services services, Caller caller, FrameStream frames, Origins.OfSession origins, int maxOpenShares) {
+    Requests(
+            Services services,
+            Caller caller,
+            FrameStream frames,
+            Origins.OfSession origins,
+            Referrals.OfSession referrals,
+            int maxOpenShares) {
+        this.referrals = referrals;
         this.maxOpenShares = maxOpenShares;
         this.services = services;
         this.caller = caller;
@@ -74,7 +82,10 @@ final class Requests {
             return;
         }
         if (admit(open.request(), bytes, Rights.lacking(caller.identity(), Right.READ, names))) {
-            Answer<List<ShareEntry>> found = answer(open.request(), bytes, shares -> join(open.request(), shares));
+            // An open that is held back keeps its room in the budget.
+            Answer<List<ShareEntry>> joining = answer(open.request(), bytes, shares -> join(open.request(), shares));
+            Answer<List<ShareEntry>> found =
+                    Answer.of(shares -> referrals.admit(shares, () -> joining.accept(shares)), joining::fail);
             if (open.create()) {
                 findOrCreate(names, found);
             } else {

@@ -34,6 +34,7 @@ record Services(
         Resolver resolver,
         Budget requests,
         Origins origins,
+        Referrals referrals,
         SpareWriters writers,
         Counts counts) {
 

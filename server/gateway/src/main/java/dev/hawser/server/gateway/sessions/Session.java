@@ -34,6 +34,7 @@ final class Session implements Caller {
     private final TurnTaker turnTaker;
     private final Requests requests;
     private final Origins.OfSession origins;
+    private final Referrals.OfSession referrals;
     private final boolean operators;
     private final boolean shortcut;
     private Identity identity;
@@ -41,8 +42,6 @@ final class Session implements Caller {
     private boolean renewing;
     private @Nullable String nextToken;
     private boolean hasNotice;
-    private long referredAtMicros = Long.MIN_VALUE;
-    private boolean considersReferral;
     private boolean leaving;
     private boolean closed;
 
@@ -73,9 +72,9 @@ final class Session implements Caller {
         this.turnTaker = services.turns().newTaker(this);
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
-        this.requests =
-                new Requests(services, this, frames, origins, operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
-        services.reception().countProcesses(isOrdinary() ? 1 : 0);
+        this.referrals = services.referrals().newSession(!shortcut && !operators, frames, this::send);
+        this.requests = new Requests(
+                services, this, frames, origins, referrals, operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
     }
 
     /** Takes a message that came in so many bytes. */
@@ -103,9 +102,12 @@ final class Session implements Caller {
             ByteReader.require(hasNotice, "only a gateway that is closing can be left");
             leave();
         } else if (message instanceof ToGateway.Stay) {
-            considersReferral = false;
+            referrals.onStay();
+        } else if (message instanceof ToGateway.MayMove mayMove) {
+            referrals.onMayMove(hasNotice ? List.of() : mayMove.gateways());
         } else if (message instanceof ToGateway.Close close) {
             frames.closeShare(close.share());
+            referrals.onSharesChanged();
         } else if (message instanceof ToGateway.Renew renew) {
             nextToken = renew.token();
             renewNext();
@@ -171,30 +173,9 @@ final class Session implements Caller {
             return false;
         }
         hasNotice = true;
+        referrals.onNotice();
         send(new ToProcess.Closing());
         return true;
-    }
-
-    boolean mayBeReferred() {
-        return isOrdinary() && !hasNotice;
-    }
-
-    void referTo(List<String> gateways) {
-        referredAtMicros = services.routes().loop().nowMicros();
-        considersReferral = true;
-        send(new ToProcess.Referral(gateways));
-    }
-
-    long referredAtMicros() {
-        return referredAtMicros;
-    }
-
-    boolean mayYetMove() {
-        return considersReferral && !closed;
-    }
-
-    private boolean isOrdinary() {
-        return !shortcut && !operators;
     }
 
     void leave() {
@@ -225,7 +206,7 @@ final class Session implements Caller {
 
     void close() {
         closed = true;
-        services.reception().countProcesses(isOrdinary() ? -1 : 0);
+        referrals.close();
         frames.close();
         endTurns();
     }

@@ -31,7 +31,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
         }
         int beatMillis = settings.number("gateway.beat-millis", 1, 1_000, (int) (gateway.beatMicros() / 1_000));
         int unevenSeconds = settings.number("gateway.even-out-after-seconds", 0, MAX_RETENTION_SECONDS, (int)
-                TimeUnit.MICROSECONDS.toSeconds(gateway.unevenMicros()));
+                TimeUnit.MICROSECONDS.toSeconds(gateway.affinity().steadyMicros()));
         return new Tuning(
                 new StoreSettings(
                         outcomesMicros,
@@ -47,7 +47,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
                         .withTailBudget(Runtime.getRuntime().maxMemory() / HEAP_PER_TAIL_BYTE)
-                        .withUneven(unevenSeconds == 0 ? Long.MAX_VALUE : Micros.ofSeconds(unevenSeconds))
+                        .withSteady(unevenSeconds == 0 ? Long.MAX_VALUE : Micros.ofSeconds(unevenSeconds))
                         .withRetentions(deletesMicros, gateway.idleShareMicros())
                         .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));
     }

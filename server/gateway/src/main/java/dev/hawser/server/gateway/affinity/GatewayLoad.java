@@ -1,0 +1,14 @@
+package dev.hawser.server.gateway.affinity;
+
+/**
+ * What is known of one of the cluster's gateways.
+ *
+ * @param isStore whether its server also holds replicas
+ * @param isReady whether it is up, and takes processes
+ * @param load the sum of its processes' {@link Footprint#load}
+ */
+public record GatewayLoad(int server, String address, boolean isStore, boolean isReady, int load) {
+    GatewayLoad withLoad(int other) {
+        return new GatewayLoad(server, address, isStore, isReady, other);
+    }
+}
