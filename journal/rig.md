@@ -27,3 +27,21 @@ The audit now also leaves a `diary.txt`, with times of day. No limit, duration, 
 
 The first torture run on the new rig failed after five minutes, on a machine where many clusters ran at once. While a server was down, another process had taken its monitor's port, and it could not start again.
 `FreePorts` chose ports that were free at that moment, and nothing kept them. It now reserves each against other JVMs that use it, with a lock on one byte of a shared file.
+
+## Elections in `LargeTransactionTest`
+
+The test commits 18 MB on three servers and demands that no election happens. It had failed on four busy cores. We ran it pinned to two cores, with three variants side by side.
+The cells count the runs that saw an election.
+
+| | Cores nearly idle | Load of 73 to 127 on 32 cores | Three spinning processes on each core |
+|---|---|---|---|
+| As it was | 0 of 4 | 7 of 12 | 4 of 10 |
+| A repeated part is not logged again | 0 of 4 | 5 of 12 | 8 of 10 |
+| That, and appends of 512 KB in place of 2 MB | | 7 of 12 | |
+| That, and no proxies between the servers | 0 of 4 | | 8 of 10 |
+
+So two cores are enough, and cores that others keep busy are not. In a failing run, samples of the stacks showed each server's one store thread getting about a tenth of a core, and spending it on copying and decoding the
+large parts. That thread also sends and reads the beats, and 450 ms of silence is then only about 45 ms of work. No JVM paused for over 100 ms.
+
+The samples also showed a leader replicating its 6 MB a second time, because the gateway had repeated the part. A leader now answers such a repeat with the vote that it has (`RepeatedPartTest`).
+That is less work, but it did not prevent the elections, and neither did our other two guesses. The test is unchanged. What is left to try is beats that do not share a thread and a connection with the entries, though a leader whose thread hangs must still fall silent.

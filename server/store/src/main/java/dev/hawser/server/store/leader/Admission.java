@@ -166,6 +166,12 @@ final class Admission {
     }
 
     private void admit(Request request) {
+        // Parts are repeated when the group is slow, so logging one again would add to what made it slow.
+        Vote earlier = state.voteOn(request.id);
+        if (earlier != null) {
+            answer(request, earlier);
+            return;
+        }
         Obstacle excess = effort.excessOf(request.attempt);
         if (excess != null) {
             batcher.log(new Command.Deny(request.id, excess.denial()), Haste.NEXT, answering(request));
@@ -196,11 +202,6 @@ final class Admission {
 
     /** Deals with an attempt on a contended share that should not enter the log now. */
     private boolean turnedAway(Request request, boolean leavesMarks) {
-        Vote earlier = state.voteOn(request.id);
-        if (earlier != null) {
-            answer(request, earlier);
-            return true;
-        }
         Vote.No stale = voter.unloggedNo(request.attempt);
         if (stale != null) {
             answer(request, stale);
