@@ -110,7 +110,9 @@ in later runs, with a closed time for each share.
 | 36. A pledge passes a batch in flight | | the hub's own invariant | 1 |
 | 37. An answer to a gateway's earlier run is believed | | `LateMessagesTest`: a share opens without a confirmed commit | **none in 300** |
 | 38. A read-only attempt's guards are not reads | | `LateMessagesTest`: guards pass that never held together | **none in 300** |
+| 39. A verdict is taken for that of another attempt | | `OutcomesTest` | **none in 300** |
 | 40. A vote is sent before its fsync | | `VoteDurabilityTest`: a leader is elected while the vote waits for its disk | **none in 300** |
+| 41. A rejoining voter started after the poll, as was allowed until a [model](models.md) found it out | | `RejoiningTest` | **none in 100,000** |
 
 A trap that seeds do not reach names a test in its patch, and `run.sh` demands that this test fails with it.
 
