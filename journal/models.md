@@ -41,6 +41,15 @@ Spin 6.5.2, on a machine that others kept busy. The small cases are those of the
 | rejoining | `SERVERS=2 FOUNDERS=1 TERMS=3 ENTRIES=4 CHANGES=3 LOSSES=0 DISCARDS=1` | small | hold | 402,293 | 5 |
 | rejoining | `SERVERS=3 ENTRIES=3 RESTARTS=2 LOSSES=1` | small | hold | 1,259,341 | 17 |
 | rejoining | `SERVERS=4 FOUNDERS=4 FEWEST=3 TERMS=3 ENTRIES=3 CHANGES=2 RESTARTS=0` | large | hold | 1,419,531 | 34 |
+| rejoining | `SERVERS=3 TERMS=3 ENTRIES=3 RESTARTS=2 LOSSES=2` | large | hold | 15,932,721 | 252 |
+| rejoining | `SERVERS=3 FOUNDERS=1 TERMS=3 ENTRIES=4 CHANGES=3 LOSSES=0 DISCARDS=1` | large | hold | 40,309,286 | 1022 |
+| rejoining | `SERVERS=3 TERMS=2 ENTRIES=4 RESTARTS=3 LOSSES=3` | large | unfinished | 65,382,146 | 1462 |
+| rejoining | `SERVERS=4 TERMS=2 ENTRIES=3 CHANGES=2 RESTARTS=2 DISCARDS=1` | large | unfinished | 60,657,252 | 1482 |
+| rejoining | `SERVERS=3 TERMS=2 ENTRIES=3 RESTARTS=3 LOSSES=3` | large | hold | 5,968,800 | 80 |
+| rejoining | `SERVERS=4 TERMS=2 ENTRIES=3 CHANGES=2 RESTARTS=1` | large | hold | 8,298,952 | 153 |
+
+The two unfinished searches ran out of their 12 GB without finding a fault, and are not among the cases. Nor did 120 short searches in random order find one, with four terms, six entries and four restarts.
+Each of those saw about a million states, which is a tiny part of the whole.
 
 Every planted fault is found. `AT_ONCE=2` is no fault in a rule: it shows that two of three disks may not be lost at once.
 
