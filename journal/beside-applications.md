@@ -18,6 +18,8 @@ None was measured for speed.
 The first try still failed on 4.1: `NioEventLoopGroup.next()` has a narrower return type in 4.2, which the compiler wrote into the call. Source that suits both versions is not enough, so the example service is
 really run on both, with TLS and through a failover.
 
+A classpath with Netty 4.1.100 beside our 4.2 epoll jars, as Maven makes for an application that has no BOM, was tried once by hand over TLS, and worked. So did WebFlux on Boot 3.5.
+
 ## Micrometer
 
 `hawser-metrics` is now compiled and tested against 1.13, and leaves the version to the application. Its 12 references also resolve against 1.9.17 and 1.18.0. That was checked once, by reflection.

@@ -45,6 +45,9 @@ public final class ConnectOptions {
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait for the cluster.")
     private int timeoutSeconds = 10;
 
+    /** A pipe, such as standard input, can be read only once, and a command may connect several times. */
+    private @Nullable String pipedToken;
+
     public Hawser connect() {
         return builder().connect();
     }
@@ -57,7 +60,11 @@ public final class ConnectOptions {
         } else if (tls) {
             builder.tls();
         }
-        if (tokenFile != null) {
+        if (tokenFile != null && !Files.isRegularFile(tokenFile)) {
+            String token = pipedToken == null ? readToken(tokenFile) : pipedToken;
+            pipedToken = token;
+            builder.token(() -> token);
+        } else if (tokenFile != null) {
             presentToken(builder, tokenFile);
         }
         return builder.connectTimeout(timeout).deadline(timeout);
@@ -76,9 +83,8 @@ public final class ConnectOptions {
 
     private static void presentToken(HawserBuilder builder, Path file) {
         // Read once now, so that a wrong name is reported as such and not as a failure to connect.
-        String first = readToken(file);
-        // A pipe, such as standard input, cannot be read again for a newer token.
-        builder.token(Files.isRegularFile(file) ? () -> readToken(file) : () -> first);
+        readToken(file);
+        builder.token(() -> readToken(file));
     }
 
     private static String readToken(Path file) {
