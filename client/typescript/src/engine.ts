@@ -63,9 +63,13 @@ export class Engine implements ConnectionListener {
         return this.#onWelcome(message);
       case 'goodbye':
         return this.#onGoodbye(message);
+      case 'fragment':
+        return this.openings.onDownloading();
       case 'framePart':
+        this.openings.onDownloading();
         return this.views.onFramePart(message);
       case 'frameEnd':
+        this.openings.onDownloadOver();
         this.views.onFrameEnd(message.view, this.connection.probes.sentAt(message.probe));
         this.ids.onLoggedTime(message.view);
         return this.#onView();
@@ -82,6 +86,7 @@ export class Engine implements ConnectionListener {
       case 'pulse':
       case 'gateways':
       case 'hotKey':
+      case 'askReceipt':
       case 'turnIsNext':
       case 'groups':
       case 'excerpt':
@@ -92,6 +97,7 @@ export class Engine implements ConnectionListener {
   }
 
   onSessionLost(): void {
+    this.openings.onDownloadOver();
     this.views.dropStaged();
   }
 

@@ -31,6 +31,8 @@ const TICK_MS = 250;
 const DEAD_LINK_TICKS = 6;
 const MAX_DEAD_LINK_TICKS = 24;
 const DISCONNECTED_TICKS = 7;
+/** One each for TCP, TLS, the upgrade to a WebSocket and the hello, and one to spare. */
+const ROUND_TRIPS_TO_DIAL = 5;
 const SETTLED_TICKS = 4;
 const FIRST_MOVE_TICKS = 8;
 const MAX_MOVE_TICKS = 120;
@@ -122,6 +124,11 @@ export class Connection {
     return Math.floor(this.#failedSessions / this.urls.length);
   }
 
+  /** How much longer than on a fast network it takes to be welcomed by another gateway. */
+  get #dialTicks(): number {
+    return Math.floor((ROUND_TRIPS_TO_DIAL * this.probes.leastRoundTripMs) / TICK_MS);
+  }
+
   #dial(): void {
     const url = this.urls[this.#nextUrl++ % this.urls.length]!;
     try {
@@ -146,8 +153,9 @@ export class Connection {
     // The back-off was earned by an outage that may be long over.
     if (this.#waking.tickAndWasPaused()) this.#failedSessions = 0;
     const session = this.#session;
-    // A WebSocket shows nothing of a packet until all has come, so on a slow link patience has to grow.
-    const patienceTicks = Math.min(DEAD_LINK_TICKS + this.#failedPasses, MAX_DEAD_LINK_TICKS);
+    // Before the first welcome nothing is known of the distance, so patience has to grow.
+    const patienceTicks =
+      Math.min(DEAD_LINK_TICKS + this.#failedPasses, MAX_DEAD_LINK_TICKS) + (session?.isWelcomed ? 0 : this.#dialTicks);
     if (session && ++session.silentTicks >= patienceTicks) {
       this.#fail('it does not answer');
     } else if (session?.isWelcomed) {
@@ -164,6 +172,7 @@ export class Connection {
       this.#sessionToken = this.tokens.current;
       this.send({ kind: 'renew', token: this.#sessionToken });
     }
+    if (this.#session?.isWelcomed) this.#session.giveReceipt();
     this.send({ kind: 'probe', number: this.probes.next() });
   }
 
@@ -179,7 +188,7 @@ export class Connection {
     const session = this.#session!;
     if (message.kind === 'goodbye') return this.#onGoodbye(message);
     if (!session.isWelcomed && message.kind !== 'welcome') return this.#fail('a session starts with a welcome');
-    session.silentTicks = this.#silentTicks = 0;
+    if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
     if (message.kind === 'welcome') {
       if (this.#cluster !== 0n && this.#cluster !== message.cluster) {
         return this.close(`Gateway ${session.url} belongs to another cluster.`);
@@ -227,7 +236,7 @@ export class Connection {
   #updateState(): boolean {
     const before = this.state;
     if (before === 'closed') return false;
-    if (this.#silentTicks >= DISCONNECTED_TICKS) this.state = 'disconnected';
+    if (this.#silentTicks >= DISCONNECTED_TICKS + this.#dialTicks) this.state = 'disconnected';
     else this.state = this.#unavailable.size > 0 ? 'degraded' : 'connected';
     return this.state !== before;
   }

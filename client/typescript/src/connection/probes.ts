@@ -9,6 +9,12 @@ export class Probes {
 
   readonly #sentAt = new Map<number, Moment>();
   #latest = 0;
+  #lastRoundTripsMs: number[] = [];
+
+  /** The least of the last few round trips, which a stall does not change. */
+  get leastRoundTripMs(): number {
+    return this.#lastRoundTripsMs.length === 0 ? 0 : Math.min(...this.#lastRoundTripsMs);
+  }
 
   get msSinceLatest(): number {
     return this.sentAt(this.#latest)?.elapsedMs() ?? Infinity;
@@ -26,7 +32,9 @@ export class Probes {
   }
 
   onAnswered(probe: number): void {
-    const sampleMs = this.sentAt(probe)?.elapsedMs() ?? this.roundTripMs;
+    const sampleMs = this.sentAt(probe)?.elapsedMs();
+    if (sampleMs === undefined) return;
+    this.#lastRoundTripsMs = [...this.#lastRoundTripsMs.slice(-2), sampleMs];
     this.roundTripMs = this.roundTripMs === 0 ? sampleMs : (3 * this.roundTripMs + sampleMs) / 4;
   }
 }

@@ -1,5 +1,6 @@
 import { MalformedError } from '../kernel/reader.js';
 import { Writer } from '../kernel/writer.js';
+import { encode } from '../wire/to-gateway.js';
 import { decodePacket, type ToProcess } from '../wire/to-process.js';
 import type { Socket } from './socket.js';
 
@@ -20,6 +21,9 @@ export class Session {
 
   #outbox = new Writer();
   #isClosed = false;
+  #bytesRead = 0;
+  #fragments: Writer | undefined;
+  #frameStartTick: number | undefined;
 
   constructor(
     readonly url: string,
@@ -40,6 +44,19 @@ export class Session {
     if (this.#outbox.size >= FULL_PACKET_BYTES) this.#flush();
   }
 
+  /** The gateway sends frames only a little ahead of these, so that its replies do not queue behind them on a slow link. */
+  giveReceipt(): void {
+    this.send(encode({ kind: 'receipt', bytes: this.#bytesRead }));
+  }
+
+  /** Frames alone prove nothing, as they keep coming for a while when only the way to the gateway is cut. */
+  isSignOfLife({ kind }: ToProcess): boolean {
+    if (kind === 'frameEnd') this.#frameStartTick = undefined;
+    if (kind !== 'framePart' && kind !== 'fragment') return kind !== 'frameEnd';
+    // Pulses queue behind a frame that is large for its link.
+    return this.ageTicks > (this.#frameStartTick ??= this.ageTicks) + 1;
+  }
+
   close(): void {
     this.#isClosed = true;
     if (this.socket.terminate) this.socket.terminate();
@@ -54,15 +71,26 @@ export class Session {
   }
 
   #onPacket(packet: Uint8Array): void {
+    this.#bytesRead += packet.length;
     try {
       for (const message of decodePacket(packet)) {
-        if (!this.#isClosed) this.listener.onMessage(message);
+        if (message.kind === 'askReceipt') this.giveReceipt();
+        else if (!this.#isClosed) this.listener.onMessage(this.#whole(message));
       }
     } catch (failure) {
       // Whatever the cause, the rest of the packet is lost, and a frame with a gap must never end.
       this.#break(`what it sent could not be used (${failure})`);
       if (!(failure instanceof MalformedError)) throw failure;
     }
+  }
+
+  /** A fragment is passed on only to show progress. Its bytes come again in the next frame part. */
+  #whole(message: ToProcess): ToProcess {
+    if (message.kind === 'fragment') (this.#fragments ??= new Writer()).raw(message.data);
+    if (message.kind !== 'framePart' || !this.#fragments) return message;
+    const data = this.#fragments.raw(message.data).finish();
+    this.#fragments = undefined;
+    return { ...message, data };
   }
 
   #break(why: string): void {

@@ -51,6 +51,7 @@ export class Call<T> {
     private readonly body: (tx: Transaction) => T,
     label: string,
     private readonly deadlineMs: number,
+    private readonly onDurable?: (time: number) => void,
   ) {
     this.earliestTime = calls.views.latest.time;
     this.waiter = new Waiter(deadlineMs);
@@ -201,6 +202,8 @@ export class Call<T> {
     const { answer } = delivery;
     switch (answer?.kind) {
       case 'committed': {
+        // In a task of its own, so that a listener which throws cannot turn a commit into a failure.
+        if (this.onDurable) queueMicrotask(() => this.onDurable?.(answer.time));
         const isVisible = await this.#awaitVisible(answer.time, draft, parts);
         if (isVisible) calls.admission.onBack(Math.min(sentMs, performance.now()));
         return this.#committed(value, answer.time, isVisible);

@@ -22,6 +22,8 @@ export interface TransactionOptions {
   readonly label?: string;
   /** How long it may run again, wait and reconnect. The default is the connection's. */
   readonly deadlineMs?: number;
+  /** Is told the commit's time as soon as it is durable. On a slow link that is well before the view has it, and the call ends. */
+  readonly onDurable?: (time: number) => void;
   /** An id from `newTransactionId`, stored beforehand so that the outcome survives this process. It serves once. One from another connection is first adopted, which takes an answer from every group. */
   readonly id?: TransactionId;
   /** The time of a commit of any process, or of a snapshot. The body waits until the view has reached it, and so is ordered after it in every view. */
@@ -59,7 +61,14 @@ export class Calls {
       return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
     }
     const id = options.id ?? this.ids.mint();
-    const call = new Call(this, id, body, (options.label ?? '').slice(0, MAX_LABEL_LENGTH), options.deadlineMs);
+    const call = new Call(
+      this,
+      id,
+      body,
+      (options.label ?? '').slice(0, MAX_LABEL_LENGTH),
+      options.deadlineMs,
+      options.onDurable,
+    );
     this.#byId.set(id, call);
     try {
       const outcome = await call.outcome(!this.ids.isOwn(id), options.after ?? 0);

@@ -1,4 +1,5 @@
 import type { Connection } from '../connection/connection.js';
+import { Moment } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { RefusedError } from '../errors.js';
 import { MalformedError } from '../kernel/reader.js';
@@ -27,6 +28,8 @@ export class Openings {
   readonly #askedFor = new Set<string>();
   /** How many handles on each share have been given out and not closed. */
   readonly #users = new Map<string, number>();
+  #downloadBegan: Moment | undefined;
+  #pastDownloadsMs = 0;
 
   constructor(
     private readonly connection: Connection,
@@ -34,7 +37,7 @@ export class Openings {
     private readonly views: Views,
   ) {}
 
-  /** Resolves once all the shares are in the latest snapshot. */
+  /** Resolves once all the shares are in the latest snapshot. The time in which frames are arriving does not count. */
   open(names: readonly string[], create: boolean, timeoutMs: number): Promise<void> {
     return new Promise((resolve, reject) => {
       const end = (failure?: Error) => {
@@ -45,10 +48,31 @@ export class Openings {
         reject(failure);
       };
       const opening = { names: [...new Set(names)], asked: names, create, end };
-      const timer = setTimeout(() => end(this.connection.timeoutError(`Opening '${names.join("', '")}'`)), timeoutMs);
+      const [began, downloadsBeforeMs] = [new Moment(), this.#downloadsMs];
+      const expire = () => {
+        const leftMs = timeoutMs - began.elapsedMs() + this.#downloadsMs - downloadsBeforeMs;
+        if (leftMs >= 1) timer = setTimeout(expire, this.#downloadBegan ? timeoutMs : leftMs);
+        else end(this.connection.timeoutError(`Opening '${names.join("', '")}'`));
+      };
+      let timer = setTimeout(expire, timeoutMs);
       this.#waiting.add(opening);
       this.#advance(opening);
     });
+  }
+
+  /** Hears that some of a frame has come. */
+  onDownloading(): void {
+    if (this.#waiting.size > 0) this.#downloadBegan ??= new Moment();
+  }
+
+  /** Hears that the frame has ended, or has been lost with its session. */
+  onDownloadOver(): void {
+    this.#pastDownloadsMs = this.#downloadsMs;
+    this.#downloadBegan = undefined;
+  }
+
+  get #downloadsMs(): number {
+    return this.#pastDownloadsMs + (this.#downloadBegan?.elapsedMs() ?? 0);
   }
 
   /** Gives up one handle, and closes the share if that was the last. */

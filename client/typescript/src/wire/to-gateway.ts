@@ -35,6 +35,7 @@ export type ToGateway =
   | { kind: 'askExcerpt'; view: number }
   | { kind: 'hurry'; time: number }
   | { kind: 'waited'; id: TransactionId; micros: number }
+  | { kind: 'receipt'; bytes: number }
   | { kind: 'probe'; number: number }
   | { kind: 'renew'; token: string };
 
@@ -79,6 +80,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(19).varint(message.time);
     case 'waited':
       return writeId(out.byte(20), message.id).varint(message.micros);
+    case 'receipt':
+      return out.byte(26).varint(message.bytes);
     case 'probe':
       return out.byte(9).varint(message.number);
     case 'renew':

@@ -51,6 +51,8 @@ export type ToProcess =
   | { kind: 'shareNames'; request: number; names: string[] }
   | { kind: 'framePart'; share: number; content: (typeof CONTENTS)[number]; data: Uint8Array }
   | { kind: 'groups'; shares: number[]; groups: number[] }
+  | { kind: 'fragment'; data: Uint8Array }
+  | { kind: 'askReceipt' }
   | { kind: 'turnIsNext' }
   | { kind: 'excerpt'; runs: { share: number; through: number; entries: Uint8Array }[] }
   | { kind: 'frameEnd'; view: number; probe: number }
@@ -104,6 +106,10 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'shareNames', request: input.varint(), names: input.list(readString) };
     case 6:
       return { kind: 'framePart', share: input.varint(), content: input.oneOf(CONTENTS), data: input.bytes() };
+    case 26:
+      return { kind: 'askReceipt' };
+    case 27:
+      return { kind: 'fragment', data: input.bytes() };
     case 7:
       return { kind: 'frameEnd', view: input.varint(), probe: input.varint() };
     case 8:

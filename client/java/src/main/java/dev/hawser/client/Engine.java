@@ -116,8 +116,12 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     @Override
     public void onMessage(ToProcess message) {
         if (message instanceof ToProcess.FramePart part) {
+            openings.onDownloading();
             intake.onMainSection(part.section());
+        } else if (message instanceof ToProcess.Fragment) {
+            openings.onDownloading();
         } else if (message instanceof ToProcess.FrameEnd end) {
+            openings.onDownloadOver();
             intake.onMainFrameEnd(end);
             shortcuts.onView();
         } else if (message instanceof ToProcess.Groups groups) {
@@ -160,6 +164,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     @Override
     public void onSessionLost() {
         shortcuts.closeAll();
+        openings.onDownloadOver();
         intake.onSessionLost();
     }
 

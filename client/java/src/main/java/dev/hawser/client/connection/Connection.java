@@ -201,11 +201,14 @@ public final class Connection {
     }
 
     private void probe() {
+        if (session != null) {
+            session.giveReceipt();
+        }
         send(new ToGateway.Probe(probes.next(Moment.now(loop))));
     }
 
     private @Nullable Scout scoutFor(Session silent, int alreadyOut) {
-        String address = silent.isUploading() ? null : itinerary.toScout(silent.address, alreadyOut);
+        String address = itinerary.toScout(silent.address, alreadyOut);
         if (address == null) {
             return null;
         }
@@ -268,7 +271,7 @@ public final class Connection {
     private void followReferral(Session crowded, List<String> gateways) {
         // An upload would have to start again, and a gateway that is not told the shares ahead would stall the view.
         boolean isNew = listener.holdsNothing();
-        boolean isCheap = !crowded.isUploading()
+        boolean isCheap = !crowded.isCongested()
                 && (isNew || listener.helloAhead(cluster, tokens.current()).role() == ToGateway.Hello.Role.SHORTCUT);
         crowded.begin(new Move(
                 dialer,

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.PacketReader;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,11 @@ final class Session implements Link.Listener {
     /** A link that has been silent for this long is dropped: 1.5 s. */
     static final int DEAD_LINK_TICKS = 6;
 
-    /** How much of a large message even a slow link is trusted to carry in a tick. */
-    private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
-
     final String address;
     private final Connection connection;
     private final Link link;
     private final Outbox outbox;
+    private final PacketReader reader = new PacketReader();
     private final int welcomePatienceTicks;
     private String token;
     private @Nullable Move move;
@@ -32,8 +31,6 @@ final class Session implements Link.Listener {
     private boolean closed;
     private int ageTicks;
     private int silentTicks;
-    private int uploadTicks;
-    private long lastProbeBeforeUpload;
     private int frameStartTick = -1;
 
     Session(Connection connection, Loop loop, Dialer dialer, String address, ToGateway.Hello hello, int patienceTicks) {
@@ -58,17 +55,12 @@ final class Session implements Link.Listener {
         return link.isCongested();
     }
 
-    boolean isUploading() {
-        return uploadTicks > 0;
+    void send(byte[] message) {
+        outbox.add(message);
     }
 
-    void send(byte[] message) {
-        if (message.length >= UPLOAD_BYTES_PER_TICK) {
-            // Probes queue behind it. Dropping the link for that would only start the upload again.
-            uploadTicks += message.length / UPLOAD_BYTES_PER_TICK;
-            lastProbeBeforeUpload = connection.probes().latest();
-        }
-        outbox.add(message);
+    void giveReceipt() {
+        send(reader.receipt().encode());
     }
 
     void flush() {
@@ -85,7 +77,7 @@ final class Session implements Link.Listener {
     /** Counts a tick, and tells whether the gateway has now been silent for too long. */
     boolean tickAndIsDead() {
         ageTicks++;
-        return ++silentTicks >= (welcomed ? DEAD_LINK_TICKS + uploadTicks : welcomePatienceTicks);
+        return ++silentTicks >= (welcomed ? DEAD_LINK_TICKS : welcomePatienceTicks);
     }
 
     /** Starts the search for this session's successor, which ends with the session. */
@@ -117,8 +109,12 @@ final class Session implements Link.Listener {
     @Override
     public void onMessage(byte[] bytes) {
         connection.onHeard();
-        for (var in = new ByteReader(bytes); in.hasMore() && !closed; ) {
-            ToProcess message = ToProcess.read(in);
+        for (ToProcess message : reader.read(bytes)) {
+            if (closed) {
+                return;
+            } else if (message instanceof ToProcess.AskReceipt) {
+                giveReceipt();
+            }
             if (!welcomed && !(message instanceof ToProcess.Goodbye)) {
                 ByteReader.require(message instanceof ToProcess.Welcome, "a session starts with a welcome");
                 welcomed = true;
@@ -132,14 +128,13 @@ final class Session implements Link.Listener {
 
     /** Frames alone prove nothing, as they keep coming when only the way to the gateway is cut. */
     private boolean isSignOfLife(ToProcess message) {
-        if (message instanceof ToProcess.FramePart) {
+        if (message instanceof ToProcess.FramePart || message instanceof ToProcess.Fragment) {
             frameStartTick = frameStartTick < 0 ? ageTicks : frameStartTick;
             // Pulses queue behind a frame that is large for its link.
             return ageTicks > frameStartTick + 1;
         } else if (message instanceof ToProcess.FrameEnd) {
             frameStartTick = -1;
-        } else if (message instanceof ToProcess.Pulse pulse) {
-            uploadTicks = pulse.probe() > lastProbeBeforeUpload ? 0 : uploadTicks;
+        } else if (message instanceof ToProcess.Pulse) {
             return true;
         }
         return false;

@@ -8,6 +8,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.PacketReader;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -50,6 +51,7 @@ final class Shortcut implements Link.Listener {
     private final Loop loop;
     private final Intake intake;
     private final Link link;
+    private final PacketReader reader = new PacketReader();
     private final Outbox outbox;
     private final long cluster;
     private final List<ToGateway.AskTurn> awaitingExcerpt = new ArrayList<>();
@@ -169,8 +171,10 @@ final class Shortcut implements Link.Listener {
 
     @Override
     public void onMessage(byte[] bytes) {
-        for (var in = new ByteReader(bytes); in.hasMore() && !closed; ) {
-            take(ToProcess.read(in));
+        for (ToProcess message : reader.read(bytes)) {
+            if (!closed) {
+                take(message);
+            }
         }
         if (!closed && frameBytes + intake.aheadBytes() > MAX_HELD_BYTES) {
             owner.onFailed(this, "it has brought more than the view can take");

@@ -6,6 +6,7 @@ import dev.hawser.client.connection.Connection;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Intake {
     /** So many ids leave a hello room for any usual token. */
     private static final int MAX_NAMED_SHARES = 2_048;
+    /** How long the view follows only the main session, after that has sent a catch-up which could not be used. */
+    private static final long MAIN_ONLY_MICROS = Micros.ofSeconds(30);
 
     private final Views views;
     private final Connection connection;
@@ -42,6 +45,7 @@ public final class Intake {
     private long mainView;
 
     private long toldView;
+    private long mainOnlyUntilView;
     private boolean inMainFrame;
 
     /** The supplier tells whether the main session has been asked for shares, and has not answered. */
@@ -68,7 +72,9 @@ public final class Intake {
 
     /** Tells whether entries from elsewhere could move the view now. A share must not join below the view, so an open holds it still. */
     public boolean takesEntriesAhead() {
-        return !isOpening.getAsBoolean() && !openShares().isEmpty();
+        return received() >= mainOnlyUntilView
+                && !isOpening.getAsBoolean()
+                && !openShares().isEmpty();
     }
 
     /** Returns how much is kept ahead of the view. */
@@ -109,6 +115,10 @@ public final class Intake {
 
     public void onMainSection(Section section) {
         inMainFrame = true;
+        if (section.kind() != Section.Kind.ENTRIES && (isAhead() || received() < mainOnlyUntilView)) {
+            // A slow link gets one catch-up after another, and each would else cost it a new session.
+            mainOnlyUntilView = received() + MAIN_ONLY_MICROS;
+        }
         if (!isAhead()) {
             views.onSection(section);
         } else if (section.kind() == Section.Kind.ENTRIES) {

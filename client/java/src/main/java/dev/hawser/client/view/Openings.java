@@ -40,6 +40,9 @@ public final class Openings {
     private final Runnable beforeAsking;
     private final Set<Opening> waiting = new LinkedHashSet<>();
     private final Map<String, Requests.Request> askedFor = new HashMap<>();
+    private boolean downloading;
+    private long downloadBeganMicros;
+    private long pastDownloadsMicros;
 
     public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking) {
         this.loop = loop;
@@ -57,6 +60,27 @@ public final class Openings {
         var opening = new Opening(names, create, timeoutMicros, result);
         waiting.add(opening);
         advance(opening);
+    }
+
+    /** Hears that some of a frame has come. */
+    public void onDownloading() {
+        if (!downloading && !waiting.isEmpty()) {
+            downloading = true;
+            downloadBeganMicros = loop.nowMicros();
+        }
+    }
+
+    /** Hears that the frame has ended, or has been lost with its session. */
+    public void onDownloadOver() {
+        if (downloading) {
+            pastDownloadsMicros += loop.nowMicros() - downloadBeganMicros;
+            downloading = false;
+        }
+    }
+
+    /** Returns the time on a clock that stands still while a frame is arriving. An open takes as long as its data needs on the link. */
+    private long waitingClockMicros() {
+        return (downloading ? downloadBeganMicros : loop.nowMicros()) - pastDownloadsMicros;
     }
 
     /** Ends the calls whose shares are all in the view, and asks for what the others lack. */
@@ -153,13 +177,16 @@ public final class Openings {
         final Set<String> distinct;
         final boolean create;
         final CompletableFuture<List<Share>> result;
-        private final Timer deadline;
+        private final long timeoutMicros;
+        private final long beganMicros = waitingClockMicros();
+        private Timer deadline;
 
         Opening(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
             this.names = names;
             this.distinct = new LinkedHashSet<>(names);
             this.create = create;
             this.result = result;
+            this.timeoutMicros = timeoutMicros;
             deadline = loop.schedule(timeoutMicros, this::expire);
         }
 
@@ -169,6 +196,12 @@ public final class Openings {
         }
 
         private void expire() {
+            long leftMicros = beganMicros + timeoutMicros - waitingClockMicros();
+            if (leftMicros > 0) {
+                // While the clock stands still, a short rest would only have this look again and again.
+                deadline = loop.schedule(downloading ? timeoutMicros : leftMicros, this::expire);
+                return;
+            }
             String obstacle = distinct.stream()
                     .map(askedFor::get)
                     .filter(Objects::nonNull)

@@ -50,6 +50,22 @@ public final class Fields {
         return merged.toArray();
     }
 
+    /** Returns the patch that has the effect of one patch and then another. Unlike {@link #merge}, it keeps the removals. */
+    public static byte[] combine(byte[] first, byte[] second) {
+        var both = new ByteWriter(first.length + second.length);
+        var old = FieldWalk.over(first);
+        for (var fresh = FieldWalk.over(second); fresh.present; fresh.advance()) {
+            int keptFrom = old.start;
+            boolean replaces = old.skipTo(fresh);
+            both.writeRaw(first, keptFrom, old.start - keptFrom);
+            if (replaces) {
+                old.advance();
+            }
+            both.writeRaw(second, fresh.start, fresh.end - fresh.start);
+        }
+        return both.writeRaw(first, old.start, first.length - old.start).toArray();
+    }
+
     static void merge(FieldWalk old, int oldEnd, FieldWalk fresh, ByteWriter merged) {
         for (; fresh.present; fresh.advance()) {
             int keptFrom = old.start;

@@ -10,7 +10,7 @@ public record Section(int share, Kind kind, Slice data) {
     public enum Kind {
         /** Log entries, in order. */
         ENTRIES,
-        /** Puts and deletes that stand for any number of commits, or that continue a fresh copy. */
+        /** Changes that stand for any number of commits, or that continue a fresh copy. */
         NET_CHANGE,
         /** Puts that start a fresh copy: whatever the process had of the share is dropped first. */
         FRESH_COPY

@@ -142,6 +142,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Says how many bytes the packets have had that the process has read in this session. It goes with each probe, and answers {@code AskReceipt}. */
+    record Receipt(long bytes) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(26).writeVarint(bytes);
+        }
+    }
+
     /** Replaces the session's token with a newer one of the same identity. */
     record Renew(String token) implements ToGateway {
         @Override
@@ -249,6 +257,7 @@ public sealed interface ToGateway extends Message {
             case 7 -> new EndTurn(TxId.read(in));
             case 8 -> new Resolve(in.readInt(), TxId.read(in));
             case 9 -> new Probe(in.readVarint());
+            case 26 -> new Receipt(in.readVarint());
             case 10 -> new Renew(in.readString());
             case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
             case 12 -> readHello(in).as(Hello.Role.OPERATOR);

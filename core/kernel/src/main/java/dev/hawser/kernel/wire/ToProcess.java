@@ -77,6 +77,22 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Carries the start of the next {@link FramePart}'s data, or more of it, where that is too large to hold up all other messages. */
+    record Fragment(Slice data) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(27).writeSlice(data);
+        }
+    }
+
+    /** Asks for a {@code Receipt} at once, as frames will soon have to wait for one. */
+    record AskReceipt() implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(26);
+        }
+    }
+
     /**
      * Completes a frame: every change to the open shares up to the view has now been sent.
      *
@@ -134,7 +150,7 @@ public sealed interface ToProcess extends Message {
     }
 
     /**
-     * Answers a probe at once, to show that the link works both ways.
+     * Answers a probe at once, to show that the link works both ways. One with the probe 0 shows that while probes are held up by an upload.
      *
      * @param time as in {@link Welcome}
      * @param unavailable the session's shares whose group this gateway cannot reach
@@ -243,6 +259,8 @@ public sealed interface ToProcess extends Message {
             case 4 -> new Opened(in.readInt(), in.readList(ByteReader::readInt));
             case 5 -> new ShareNames(in.readInt(), in.readList(ByteReader::readString));
             case 6 -> new FramePart(Section.read(in));
+            case 26 -> new AskReceipt();
+            case 27 -> new Fragment(in.readSlice());
             case 7 -> new FrameEnd(in.readVarint(), in.readVarint());
             case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint());
             case 9 -> new Denied(TxId.read(in), in.readInt(), in.readVarint(), Denial.read(in));

@@ -94,6 +94,7 @@ class WireVectorsTest {
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
         messages.put("hurry", new ToGateway.Hurry(TIME));
         messages.put("waited", new ToGateway.Waited(ID, 1500));
+        messages.put("receipt", new ToGateway.Receipt(70_000));
         messages.put("adopt", new ToGateway.Adopt(5, ID, -7));
         return messages;
     }
@@ -137,6 +138,8 @@ class WireVectorsTest {
         messages.put("opened", new ToProcess.Opened(1, List.of(7, 300)));
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
+        messages.put("fragment", new ToProcess.Fragment(entries));
+        messages.put("askReceipt", new ToProcess.AskReceipt());
         messages.put("frameEnd", new ToProcess.FrameEnd(TIME, 128));
         messages.put("committed", new ToProcess.Committed(ID, 2, TIME));
         messages.put("denied", new ToProcess.Denied(ID, 2, 900, new Denial(Denial.Reason.IMPOSSIBLE_TIME, 7, KEY)));

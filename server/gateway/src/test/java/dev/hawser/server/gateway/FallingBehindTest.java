@@ -128,15 +128,17 @@ class FallingBehindTest {
     }
 
     @Test
-    void aLargeCommitIsInMemoryOnceHoweverManyWatchIt() {
+    void aLargeCommitIsCopiedForAWatcherOnlyAsItsLinkTakesIt() {
         ScriptedProcess one = scene.process(yard);
         ScriptedProcess other = scene.process(yard);
+        other.drain(100_000);
         long before = scene.first.commit(yard, set("a", 1));
         long large = scene.first.commit(yard, filler("large", 900_000));
         long after = scene.first.commit(yard, set("b", 1));
         scene.runMillis(20);
         assertThat(one.entryTimes).containsExactly(before, large, after);
-        assertThat(one.largestPacket).hasSizeGreaterThan(900_000).isSameAs(other.largestPacket);
+        assertThat(one.largestPacket).hasSizeLessThan(300_000);
+        assertThat(other.bytesReceived).isLessThan(200_000);
     }
 
     @Test

@@ -64,6 +64,7 @@ final class ScriptedProcess extends LocalProcess {
         connect(scene.gateway.accept(0, this));
         this.probing = scene.loop.every(Micros.ofMillis(250), () -> {
             if (welcomed) {
+                giveReceipt();
                 post(new ToGateway.Probe(++probes).encode());
             }
         });
@@ -176,6 +177,8 @@ final class ScriptedProcess extends LocalProcess {
     private void hear(ToProcess message) {
         if (message instanceof ToProcess.Welcome) {
             welcomed = true;
+        } else if (message instanceof ToProcess.AskReceipt) {
+            scene.loop.execute(this::giveReceipt);
         } else if (message instanceof ToProcess.Opened) {
             assertThat(staged).as("a frame under way at an Opened").isEmpty();
         } else if (message instanceof FramePart part && appliesFrames) {

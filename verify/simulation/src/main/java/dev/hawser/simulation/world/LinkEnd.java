@@ -147,7 +147,20 @@ final class LinkEnd implements Link {
         if (!pumping && next != null && to != null) {
             pumping = true;
             long transferMicros = links.transferMicros(process.host(), to.process.host(), next.size());
+            for (long micros = RETRY_MICROS; micros < transferMicros; micros += RETRY_MICROS) {
+                timeline.after(micros, () -> showBytes(to));
+            }
             timeline.after(Math.max(transferMicros, next.dueMicros() - timeline.nowMicros()), () -> pump(to));
+        }
+    }
+
+    /** Shows the other end that a message is arriving, which takes long on a throttled link. */
+    private void showBytes(LinkEnd to) {
+        if (!swallowing
+                && to.reading
+                && to.listener != null
+                && links.network.reaches(process.host(), to.process.host())) {
+            to.tell(Listener::onBytes);
         }
     }
 

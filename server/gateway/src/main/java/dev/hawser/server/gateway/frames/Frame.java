@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.Entries;
 import dev.hawser.server.gateway.hub.ShareWindow;
 import dev.hawser.server.gateway.lane.Counts;
@@ -7,23 +10,30 @@ import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
-/** A frame on its way. It has captured all that it needs, and lets go of each piece once that is written. */
+/**
+ * A frame on its way. It has captured all that it needs, and lets go of each piece once that is written.
+ *
+ * <p>It leaves in parts of a size that suits the link, so that replies can go between them. An object or an entry that is too large
+ * for one part leaves in fragments.
+ */
 final class Frame {
-    static final int PART_BYTES = Entries.LARGE_BYTES;
     static final int SECTION_OVERHEAD_BYTES = 12;
     private static final int END_BYTES = 96;
 
     private final long view;
     private final Deque<Piece> pieces = new ArrayDeque<>();
+    private @Nullable Section unsent;
     private long tailBytes;
+    private boolean begun;
     private boolean bulky;
 
     private Frame(long view) {
         this.view = view;
     }
 
-    /** Makes the frame to a view. Each share gets its entries, after a net change or a fresh copy if the process needs one. */
+    /** Makes the frame to a view. Each share gets its entries, or a net change or a fresh copy if the tail does not reach back far enough. */
     static Frame of(Capture capture, long view, Counts counts) {
         var frame = new Frame(view);
         long oldView = capture.oldView();
@@ -32,26 +42,25 @@ final class Frame {
             Entries entries = window.tail().through(view);
             if (source.joining() || oldView < window.base().horizon()) {
                 counts.freshCopies++;
-                frame.addBase(BasePiece.freshCopy(source.share(), window.base()));
+                frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), entries));
             } else if (oldView < window.baseTime()) {
                 counts.netChanges++;
-                frame.addBase(BasePiece.netChange(source.share(), window.base(), oldView));
+                frame.addBase(NetChangePiece.since(oldView, source.share(), window.base(), entries));
             } else {
-                entries = entries.after(oldView);
+                frame.addTail(source.share(), entries.after(oldView), counts);
             }
-            frame.addTail(source.share(), entries);
         }
         return frame;
     }
 
-    private void addBase(BasePiece piece) {
+    private void addBase(NetChangePiece piece) {
         pieces.add(piece);
         bulky = true;
     }
 
-    private void addTail(int share, Entries entries) {
+    private void addTail(int share, Entries entries, Counts counts) {
         if (!entries.isEmpty()) {
-            pieces.add(new TailPiece(share, entries));
+            pieces.add(new TailPiece(share, entries, counts));
             tailBytes += entries.byteCount() + SECTION_OVERHEAD_BYTES;
         }
     }
@@ -61,24 +70,57 @@ final class Frame {
     }
 
     boolean isEmpty() {
-        return pieces.isEmpty();
+        return pieces.isEmpty() && unsent == null;
     }
 
-    /** Tells whether it walks a base, which costs far more than copying entries. */
+    /** Tells whether it walks a base or folds entries, which costs far more than copying them. */
     boolean isBulky() {
         return bulky;
     }
 
     /** Writes the next part, and tells whether that was the last. */
     boolean writePart(Outlet outlet) {
-        outlet.expect((int) Math.min(tailBytes, PART_BYTES) + END_BYTES);
-        long limit = outlet.bytesWritten() + PART_BYTES;
-        while (!pieces.isEmpty() && outlet.bytesWritten() < limit) {
-            if (!pieces.element().writeSection(outlet, (int) (limit - outlet.bytesWritten()))) {
-                return false;
+        int partBytes = outlet.partBytes();
+        outlet.expect((int) Math.min(tailBytes, partBytes) + END_BYTES);
+        var room = new Piece.Room(partBytes);
+        while (!isEmpty() && room.bytes > 0 && room.work > 0) {
+            Section section = unsent != null ? unsent : nextSection(room, outlet);
+            if (section != null) {
+                room.bytes -= send(section, partBytes, outlet) + SECTION_OVERHEAD_BYTES;
             }
+        }
+        begun = true;
+        return isEmpty();
+    }
+
+    private @Nullable Section nextSection(Piece.Room room, Outlet outlet) {
+        Piece piece = pieces.element();
+        // The first part goes as entries even on a slow link. That keeps the link busy, and so shows when it has become
+        // fast again.
+        if (outlet.isSlow()
+                && piece instanceof TailPiece tail
+                && (begun || tail.nextEntryExceeds(outlet.partBytes()))) {
+            tail.tryFolding();
+            bulky = true;
+        }
+        Section section = piece.next(room);
+        if (piece.isDone()) {
             pieces.remove();
         }
-        return pieces.isEmpty();
+        return section;
+    }
+
+    /** Sends the section, or a fragment of it if it is much larger than a part, and returns how many bytes of it went. */
+    private int send(Section section, int partBytes, Outlet outlet) {
+        Slice data = section.data();
+        if (data.length() <= 2 * partBytes) {
+            outlet.send(new ToProcess.FramePart(section));
+            unsent = null;
+            return data.length();
+        }
+        outlet.send(new ToProcess.Fragment(new Slice(data.array(), data.offset(), partBytes)));
+        var rest = new Slice(data.array(), data.offset() + partBytes, data.length() - partBytes);
+        unsent = new Section(section.share(), section.kind(), rest);
+        return partBytes;
     }
 }

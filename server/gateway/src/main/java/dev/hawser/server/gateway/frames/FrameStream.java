@@ -151,7 +151,7 @@ public final class FrameStream {
         for (OpenShare share : open.shares()) {
             ToProcess.Excerpt.Run run = Capture.runOf(share, time);
             bytes += run == null ? 0 : run.entries().length() + Frame.SECTION_OVERHEAD_BYTES;
-            if (run == null || bytes > Frame.PART_BYTES || outlet.isCongested()) {
+            if (run == null || bytes > Outlet.MAX_PART_BYTES || outlet.isCongested() || outlet.isSlow()) {
                 return new ToProcess.Excerpt(List.of());
             }
             runs.add(run);
@@ -190,6 +190,15 @@ public final class FrameStream {
         }
         hurry(time);
         return afterFrames.add(time, task);
+    }
+
+    /** Goes on with whatever has waited for the process's receipt. */
+    public void onReceipt(long bytes) {
+        boolean waited = outlet.isCongested();
+        outlet.onReceipt(bytes);
+        if (waited && !outlet.isCongested()) {
+            stir();
+        }
     }
 
     /** Has the stream look for work at the end of this turn of the loop, when it can join the turn's replies. */

@@ -1,14 +1,30 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.kernel.wire.Section;
+import org.jspecify.annotations.Nullable;
 
-/** What a frame holds of one share's base or tail. It is encoded bit by bit, as the link takes it. */
+/** What a frame holds of one share. It is encoded bit by bit, as the link takes it and the lane has time. */
 interface Piece {
     /**
-     * Writes the next section.
+     * Returns the next section, or null if the room's work has been used up without one.
      *
-     * @param roomBytes how large it should be at most; it exceeds that by one object or one entry if it must
-     * @return whether the piece is now complete
+     * <p>The section exceeds the room's bytes by one object or one entry if it must.
      */
-    boolean writeSection(Outlet outlet, int roomBytes);
+    @Nullable
+    Section next(Room room);
+
+    boolean isDone();
+
+    /** What is left of one part of a frame. A net change may pick a few keys out of millions, so work is rationed as well as bytes. */
+    final class Room {
+        /** The unit is to look at one key of a base. All of it takes about a millisecond. */
+        private static final int WORK_PER_PART = 8_192;
+
+        int bytes;
+        int work = WORK_PER_PART;
+
+        Room(int bytes) {
+            this.bytes = bytes;
+        }
+    }
 }

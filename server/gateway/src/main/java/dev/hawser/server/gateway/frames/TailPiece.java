@@ -1,33 +1,61 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.wire.Section;
-import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.Entries;
-import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.lane.Counts;
+import org.jspecify.annotations.Nullable;
 
-/** Log entries, copied as the leader encoded them. */
+/** Log entries, copied as the leader encoded them. For a slow link, those that are left can be sent as their net change instead. */
 final class TailPiece implements Piece {
-    private final int share;
-    private Entries rest;
+    /** Watchers lose the single commits with a net change, so it must be at most this part of the entries' size. */
+    private static final double WORTH_FOLDING = 0.75;
 
-    TailPiece(int share, Entries entries) {
+    private final int share;
+    private final Counts counts;
+    private Entries rest;
+    private boolean triedFolding;
+    private @Nullable FoldedChanges folding;
+    private @Nullable Piece netChange;
+
+    TailPiece(int share, Entries entries, Counts counts) {
         this.share = share;
         this.rest = entries;
+        this.counts = counts;
+    }
+
+    boolean nextEntryExceeds(int bytes) {
+        return rest.head(0).byteCount() > bytes;
+    }
+
+    /** Has the entries that are left folded, and their net change sent if that is much smaller. */
+    void tryFolding() {
+        if (!triedFolding) {
+            triedFolding = true;
+            folding = new FoldedChanges(rest);
+        }
     }
 
     @Override
-    public boolean writeSection(Outlet outlet, int roomBytes) {
-        Entries head = rest.head(roomBytes);
-        byte[] packet = head.count() == 1 ? head.firstAsPacket() : null;
-        if (packet != null) {
-            outlet.sendShared(packet);
-        } else {
-            outlet.send(new ToProcess.FramePart(new Section(share, Section.Kind.ENTRIES, head.encoded())));
+    public @Nullable Section next(Room room) {
+        if (folding != null) {
+            if (!folding.fold(room)) {
+                return null;
+            } else if (folding.bytes() <= WORTH_FOLDING * rest.byteCount()) {
+                counts.netChanges++;
+                netChange = NetChangePiece.of(share, folding);
+            }
+            folding = null;
         }
-        if (head.count() == rest.count()) {
-            return true;
+        if (netChange != null) {
+            return netChange.next(room);
         }
+        Entries head = rest.head(room.bytes);
         rest = rest.skip(head.count());
-        return false;
+        return new Section(share, Section.Kind.ENTRIES, head.encoded());
+    }
+
+    @Override
+    public boolean isDone() {
+        return netChange != null ? netChange.isDone() : rest.isEmpty();
     }
 }

@@ -2,31 +2,25 @@ package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.bytes.Slice;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A run of encoded log entries in time order, with an index. It never changes: the arrays are shared with the tail that
  * it was cut from, which only writes beyond it.
  */
 public final class Entries {
-    /** An entry above this size comes with a packet that all sessions share. */
-    public static final int LARGE_BYTES = 128 << 10;
-
     private final byte[] bytes;
     private final long[] times;
 
     /** Entry i lies from offset i up to offset i + 1. */
     private final int[] offsets;
 
-    private final byte[][] packets;
     private final int from;
     private final int to;
 
-    Entries(byte[] bytes, long[] times, int[] offsets, byte[][] packets, int from, int to) {
+    Entries(byte[] bytes, long[] times, int[] offsets, int from, int to) {
         this.bytes = bytes;
         this.times = times;
         this.offsets = offsets;
-        this.packets = packets;
         this.from = from;
         this.to = to;
     }
@@ -45,11 +39,6 @@ public final class Entries {
 
     public Slice encoded() {
         return new Slice(bytes, offsets[from], byteCount());
-    }
-
-    /** Returns the whole packet that carries the first entry to a process, if that entry is large. There must be one. */
-    public byte @Nullable [] firstAsPacket() {
-        return packets[from];
     }
 
     /** Returns the entries above the time. */
@@ -88,7 +77,7 @@ public final class Entries {
     }
 
     private Entries cut(int newFrom, int newTo) {
-        return newFrom == from && newTo == to ? this : new Entries(bytes, times, offsets, packets, newFrom, newTo);
+        return newFrom == from && newTo == to ? this : new Entries(bytes, times, offsets, newFrom, newTo);
     }
 
     private int firstAbove(long time) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HeldShare {
     private final ShareTap tap;
     private final long firstIndex;
-    private final Tail tail;
+    private final Tail tail = new Tail();
 
     /** Entries above the closed time. The group parks whatever holds that back for two seconds, which bounds them. */
     private final PriorityQueue<FedEntry> unclosed = new PriorityQueue<>();
@@ -43,7 +43,6 @@ final class HeldShare {
     /** Starts collecting the entries that come after the index. */
     HeldShare(ShareTap tap, long firstIndex) {
         this.tap = tap;
-        this.tail = new Tail(tap.share());
         this.firstIndex = firstIndex;
     }
 

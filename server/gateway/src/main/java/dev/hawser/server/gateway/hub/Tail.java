@@ -3,9 +3,6 @@ package dev.hawser.server.gateway.hub;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.wire.Section;
-import dev.hawser.kernel.wire.ToProcess;
-import java.util.Arrays;
 
 /**
  * The closed entries of a share that are not yet in its base. Bytes once written are never overwritten, since lanes may
@@ -15,17 +12,11 @@ final class Tail {
     private static final int MIN_BYTES = 1024;
     private static final int MIN_ENTRIES = 16;
 
-    private final int share;
     private byte[] bytes = new byte[0];
     private long[] times = new long[0];
     private int[] offsets = new int[1];
-    private byte[][] packets = new byte[0][];
     private int from;
     private int to;
-
-    Tail(int share) {
-        this.share = share;
-    }
 
     void append(long time, Slice entry) {
         invariant(from == to || time >= times[to - 1], "an entry at %s is out of order", time);
@@ -35,10 +26,6 @@ final class Tail {
         System.arraycopy(entry.array(), entry.offset(), bytes, offsets[to], entry.length());
         times[to] = time;
         offsets[to + 1] = offsets[to] + entry.length();
-        if (entry.length() > Entries.LARGE_BYTES) {
-            // An entry cannot be cut into parts, and a copy for each of hundreds of watchers would not fit in memory.
-            packets[to] = new ToProcess.FramePart(new Section(share, Section.Kind.ENTRIES, entry)).encode();
-        }
         to++;
     }
 
@@ -46,10 +33,6 @@ final class Tail {
         from += count;
         if (bytes.length > MIN_BYTES && byteCount() < bytes.length / 4) {
             move(0);
-        } else if (count > 0) {
-            // Lets go of the dropped entries' packets, in a copy since lanes may still be reading them.
-            packets = packets.clone();
-            Arrays.fill(packets, 0, from, null);
         }
     }
 
@@ -58,7 +41,7 @@ final class Tail {
     }
 
     Entries entries() {
-        return new Entries(bytes, times, offsets, packets, from, to);
+        return new Entries(bytes, times, offsets, from, to);
     }
 
     private void move(int spareBytes) {
@@ -73,7 +56,6 @@ final class Tail {
         for (int i = 0; i <= count; i++) {
             newOffsets[i] = offsets[from + i] - start;
         }
-        packets = Arrays.copyOfRange(packets, from, from + newTimes.length);
         bytes = newBytes;
         times = newTimes;
         offsets = newOffsets;

@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sending side of a session's link. All that one turn of the loop has for the process leaves as one packet.
  *
- * <p>Frames wait for a congested link, but replies cannot. So once enough of those have piled up the outlet stops
+ * <p>Frames wait for room in the {@link SendWindow} and for a congested link, but replies cannot. So once enough of those have piled up the outlet stops
  * reading requests, and what is queued stays bounded.
  */
 public final class Outlet {
+    /** The most of a frame that goes into one packet, however fast the link. */
+    public static final int MAX_PART_BYTES = 128 << 10;
+
     private static final int FIRST_BYTES = 256;
     private static final int FULL_PACKET_BYTES = 1 << 20;
     private static final int WORTH_A_PACKET_BYTES = 1024;
@@ -28,7 +31,7 @@ public final class Outlet {
     private final Runnable postedFlush = this::runPostedFlush;
     private @Nullable ByteWriter pending;
     private boolean flushPosted;
-    private long bytesHandedOver;
+    private @Nullable SendWindow window;
     private long bytesWhileCongested;
     private boolean closed;
 
@@ -51,20 +54,9 @@ public final class Outlet {
         }
     }
 
-    /** Sends a packet that other sessions are sent too, without copying it. */
-    public void sendShared(byte[] packet) {
-        flush();
-        handOver(packet);
-    }
-
     /** Says about how much is to be sent next, which spares the packet's growing. */
     public void expect(int bytes) {
         writer().reserve(bytes);
-    }
-
-    /** Returns how much has been sent so far, the packet under way included. */
-    public long bytesWritten() {
-        return bytesHandedOver + (pending == null ? 0 : pending.size());
     }
 
     /** Adds the message to whatever is sent next, without causing a packet of its own. */
@@ -101,8 +93,30 @@ public final class Outlet {
         }
     }
 
+    /** Has frames keep to a {@link SendWindow}. It must be called before anything is sent. */
+    public void paceByReceipts() {
+        window = new SendWindow();
+    }
+
+    public void onReceipt(long bytes) {
+        if (window != null) {
+            window.onReceipt(bytes, loop.nowMicros());
+        }
+    }
+
+    /** Tells whether frames must wait. */
     public boolean isCongested() {
-        return link.isCongested();
+        return link.isCongested() || (window != null && window.isFull(pending == null ? 0 : pending.size()));
+    }
+
+    /** See {@link SendWindow#isSlow}. */
+    public boolean isSlow() {
+        return window != null && window.isSlow();
+    }
+
+    /** Returns how much of a frame should go into one packet. */
+    public int partBytes() {
+        return window == null ? MAX_PART_BYTES : (int) Math.min(MAX_PART_BYTES, window.partBytes());
     }
 
     public void drained() {
@@ -131,6 +145,9 @@ public final class Outlet {
         if (pending == null) {
             return;
         }
+        if (window != null && pending.size() > 0 && window.claimAsk(pending.size())) {
+            new ToProcess.AskReceipt().write(pending);
+        }
         byte[] packet = writers.finish(pending);
         pending = null;
         if (packet.length == 0) {
@@ -142,11 +159,9 @@ public final class Outlet {
                 link.setReading(false);
             }
         }
-        handOver(packet);
-    }
-
-    private void handOver(byte[] packet) {
-        bytesHandedOver += packet.length;
+        if (window != null) {
+            window.onSent(packet.length, loop.nowMicros());
+        }
         counts.bytesSent += packet.length;
         link.send(packet);
     }

@@ -161,6 +161,10 @@ final class Connection implements Link.Listener {
         }
         Catalog catalog = services.catalog();
         silenceMicros = 0;
+        // A shortcut's frames are few and short, and others wait for each of them.
+        if (hello.role() != Hello.Role.SHORTCUT) {
+            outlet.paceByReceipts();
+        }
         gatewaysTold = catalog.gateways();
         outlet.send(new Welcome(
                 catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
@@ -210,6 +214,7 @@ final class Connection implements Link.Listener {
                 session.endTurns();
             }
             tellOfGateways();
+            session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
             session.frames().tick();
             session.checkExpiry();
         }

@@ -1,15 +1,15 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.wire.PacketReader;
 import dev.hawser.kernel.wire.ToProcess;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A process on its gateway's own thread. It is also the gateway's end of its link, so each calls the other directly. */
 public abstract class LocalProcess implements Link {
+    private final PacketReader reader = new PacketReader();
     private @Nullable Listener gateway;
 
     private boolean reading = true;
@@ -51,11 +51,12 @@ public abstract class LocalProcess implements Link {
 
     @Override
     public void send(byte[] packet) {
-        List<ToProcess> messages = new ArrayList<>();
-        for (var in = new ByteReader(packet); in.hasMore(); ) {
-            messages.add(ToProcess.read(in));
-        }
-        hear(messages);
+        hear(reader.read(packet));
+    }
+
+    /** Tells the gateway how much has been read. */
+    protected final void giveReceipt() {
+        post(reader.receipt().encode());
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that has been welcomed. It hands each of its messages to the part of the lane that deals with it. */
 final class Session implements Caller {
+    private static final long LATE_PROBE_MICROS = Micros.ofMillis(375);
+
     private final Services services;
     private final Outlet outlet;
     private final String address;
@@ -39,6 +42,7 @@ final class Session implements Caller {
     private final boolean shortcut;
     private Identity identity;
     private long identifiedAtMicros;
+    private long pulsedAtMicros;
     private boolean renewing;
     private @Nullable String nextToken;
     private boolean hasNotice;
@@ -59,6 +63,7 @@ final class Session implements Caller {
         this.identity = identity;
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
+        this.pulsedAtMicros = identifiedAtMicros;
         this.shortcut = hello.role() == ToGateway.Hello.Role.SHORTCUT;
         this.frames = new FrameStream(
                 services.routes(),
@@ -87,7 +92,9 @@ final class Session implements Caller {
             services.turns().end(this, end.id());
         } else if (message instanceof ToGateway.Probe probe) {
             frames.probed(probe.number());
-            send(new ToProcess.Pulse(probe.number(), services.routes().hub().loggedTime(), frames.unavailableShares()));
+            pulse(probe.number());
+        } else if (message instanceof ToGateway.Receipt receipt) {
+            frames.onReceipt(receipt.bytes());
         } else if (message instanceof ToGateway.Have have) {
             ByteReader.require(!services.routes().isImpossible(have.view()), "a view lies far in the future");
             frames.skipTo(have.view());
@@ -118,6 +125,18 @@ final class Session implements Caller {
             ByteReader.require(
                     !(shortcut && message instanceof ToGateway.Open), "a shortcut has only the shares of its hello");
             requests.take(message, bytes);
+        }
+    }
+
+    private void pulse(long probe) {
+        pulsedAtMicros = services.routes().loop().nowMicros();
+        send(new ToProcess.Pulse(probe, services.routes().hub().loggedTime(), frames.unavailableShares()));
+    }
+
+    /** Probes queue behind an upload that is large for its link. The process must learn that it is heard all the same. */
+    void pulseIfProbesAreHeldUp(boolean justHeard) {
+        if (justHeard && !shortcut && services.routes().loop().nowMicros() - pulsedAtMicros > LATE_PROBE_MICROS) {
+            pulse(0);
         }
     }
 

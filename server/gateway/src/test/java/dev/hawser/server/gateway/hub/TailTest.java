@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TailTest {
-    private final Tail tail = new Tail(1);
+    private final Tail tail = new Tail();
 
     @Test
     void entriesAreCutByTimeAndNeverBetweenEqualTimes() {

@@ -92,6 +92,8 @@ final class ToyProcess extends LocalProcess {
                 shares = opened.shares().stream().sorted().toList();
             } else if (message instanceof ToProcess.FrameEnd end) {
                 view = end.view();
+            } else if (message instanceof ToProcess.AskReceipt) {
+                loop.execute(this::giveReceipt);
             } else if (message instanceof ToProcess.Committed) {
                 commits++;
             } else if (message instanceof ToProcess.TurnGranted granted) {

@@ -1,0 +1,104 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.server.gateway.hub.Entries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Boils some entries down to as few changes as have the same effect, which is nearly always one for each key.
+ *
+ * <p>Patches stay patches and adds stay adds. So it needs nothing but those entries, and the result is never larger than they are.
+ */
+final class FoldedChanges {
+    /** A change costs the work of looking at a few keys of a base, and of one more for so many bytes that are copied. */
+    private static final int WORK_PER_CHANGE = 4;
+
+    private static final int BYTES_PER_WORK = 256;
+
+    private final ByteReader log;
+    private ByteReader entry = new ByteReader(Fields.NONE);
+    private final TreeMap<Key, List<Change>> byKey = new TreeMap<>();
+    private long bytes;
+
+    FoldedChanges(Entries entries) {
+        log = entries.encoded().reader();
+    }
+
+    /** Folds as much as the room has work for, and tells whether all is folded. */
+    boolean fold(Piece.Room room) {
+        while (entry.hasMore() || log.hasMore()) {
+            if (room.work <= 0) {
+                return false;
+            } else if (entry.hasMore()) {
+                room.work -= WORK_PER_CHANGE + sizeOf(add(Change.read(entry))) / BYTES_PER_WORK;
+            } else {
+                entry = LogEntry.read(log).changes().reader();
+            }
+        }
+        return true;
+    }
+
+    /** Returns about how large the folded changes are. */
+    long bytes() {
+        return bytes;
+    }
+
+    /** Returns the lowest key that has not been taken. */
+    @Nullable
+    Key firstKey() {
+        return byKey.isEmpty() ? null : byKey.firstKey();
+    }
+
+    /** Removes the changes of the lowest key, and returns them in their order. There must be one. */
+    List<Change> takeFirst() {
+        Map.Entry<Key, List<Change>> first = byKey.pollFirstEntry();
+        return first.getValue();
+    }
+
+    private Change add(Change next) {
+        List<Change> changes = byKey.computeIfAbsent(next.key(), key -> new ArrayList<>(1));
+        Change last = next;
+        while (!changes.isEmpty()) {
+            Change both = combine(changes.get(changes.size() - 1), last);
+            if (both == null) {
+                break;
+            }
+            bytes -= sizeOf(changes.remove(changes.size() - 1));
+            last = both;
+        }
+        changes.add(last);
+        bytes += sizeOf(last);
+        return last;
+    }
+
+    /** Returns one change with the effect of both, or null if one is a patch and the other an add. */
+    private static @Nullable Change combine(Change first, Change second) {
+        Key key = second.key();
+        if (second instanceof Change.Put || second instanceof Change.Delete) {
+            return second;
+        } else if (first instanceof Change.Put || first instanceof Change.Delete) {
+            byte[] object = second.applyTo(first.applyTo(null));
+            return object == null ? new Change.Delete(key) : new Change.Put(key, object);
+        } else if (first instanceof Change.Add one && second instanceof Change.Add other) {
+            return new Change.Add(key, one.delta() + other.delta());
+        } else if (first instanceof Change.Patch one && second instanceof Change.Patch other) {
+            return new Change.Patch(key, Fields.combine(one.fields(), other.fields()));
+        }
+        return null;
+    }
+
+    private static int sizeOf(Change change) {
+        int dataBytes = change instanceof Change.Put put
+                ? put.object().length
+                : change instanceof Change.Patch patch ? patch.fields().length : 0;
+        return Integer.BYTES + change.key().length() + dataBytes;
+    }
+}

@@ -1,0 +1,109 @@
+package dev.hawser.server.gateway.lane;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.runtime.Micros;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Limits how much of a session's frames may be on the way, to about what its link carries in a round trip and 150 ms.
+ *
+ * <p>The socket cannot tell us that. The kernel, a proxy and a modem each take minutes' worth of a slow link before they push back,
+ * and a verdict would wait behind all of it. So the process sends receipts for the bytes that it has read, with each probe and
+ * whenever it is asked. It is asked only while half of the window is in use, so a session that keeps up costs no extra packets.
+ *
+ * <p>The window follows the rate at which the link has just delivered. It at most doubles in a round trip, and falls only once
+ * packets are seen to queue.
+ */
+final class SendWindow {
+    /** A session starts with this. It is a second of a link of 64 kbit/s, and doubles with each round trip on a fast one. */
+    private static final int LEAST_BYTES = 8 << 10;
+    /** How long a packet may queue. It is well above the pauses of a healthy process, and well below any sign of silence. */
+    private static final long QUEUEING_MICROS = Micros.ofMillis(150);
+    /** A link is called slow once packets have queued on it for this long, while it went on delivering them. */
+    private static final long SLOW_AFTER_MICROS = Micros.ofSeconds(1);
+    /** The window is sent in so many parts, and a receipt is asked for each. */
+    private static final int PARTS = 4;
+    /** Later packets count as part of the last one, so a process that gives no receipts costs bounded memory. */
+    private static final int MAX_PACKETS = 256;
+
+    /** A packet on its way: where it ends in the stream, when it left, and how much had been received by then. */
+    private record Packet(long end, long sentMicros, long receivedBefore) {}
+
+    private final Deque<Packet> packets = new ArrayDeque<>();
+    private long limitBytes = LEAST_BYTES;
+    private long sent;
+    private long received;
+    private long askedThrough;
+    private long roundTripMicros = Long.MAX_VALUE;
+    private long progressAtMicros;
+    private long queuedForMicros;
+
+    /** Tells whether frames must wait, with so many more bytes about to be sent. */
+    boolean isFull(int pendingBytes) {
+        return sent + pendingBytes - received >= limitBytes;
+    }
+
+    long partBytes() {
+        return limitBytes / PARTS;
+    }
+
+    /** Tells whether the link, or the process behind it, has for a while been carrying all that it can. */
+    boolean isSlow() {
+        return queuedForMicros >= SLOW_AFTER_MICROS;
+    }
+
+    /** Tells whether the next packet, which has so many bytes, should ask for a receipt. If so, it must. */
+    boolean claimAsk(int packetBytes) {
+        long end = sent + packetBytes;
+        boolean asks = end - received >= limitBytes / 2 && end - askedThrough >= partBytes();
+        askedThrough = asks ? end : askedThrough;
+        return asks;
+    }
+
+    void onSent(int packetBytes, long nowMicros) {
+        sent += packetBytes;
+        if (packets.size() == MAX_PACKETS) {
+            packets.removeLast();
+        }
+        packets.add(new Packet(sent, nowMicros, received));
+    }
+
+    /** Takes the process's count of the bytes in all the packets that it has read. */
+    void onReceipt(long bytes, long nowMicros) {
+        ByteReader.require(bytes >= received && bytes <= sent, "a receipt is for bytes that were not on their way");
+        boolean wasHalfUsed = sent - received >= limitBytes / 2;
+        long newBytes = bytes - received;
+        received = bytes;
+        Packet arrived = null;
+        while (!packets.isEmpty() && packets.element().end <= bytes) {
+            arrived = packets.remove();
+            roundTripMicros = Math.min(roundTripMicros, nowMicros - arrived.sentMicros);
+        }
+
+        // A receipt that comes with a probe may be late. So it proves a queue only by the oldest packet that it lacks.
+        Packet oldest = packets.peek();
+        long queueingMicros = oldest == null ? 0 : Math.max(0, nowMicros - oldest.sentMicros - roundTripMicros);
+        if (oldest != null && queueingMicros > QUEUEING_MICROS) {
+            limitBytes = Math.max(LEAST_BYTES, Math.min(limitBytes, limitAtRateSince(oldest, nowMicros)));
+        } else if (arrived != null && wasHalfUsed) {
+            limitBytes = Math.max(limitBytes, Math.min(limitBytes + newBytes, limitAtRateSince(arrived, nowMicros)));
+        }
+        if (newBytes > 0) {
+            noteProgress(queueingMicros > 0 && wasHalfUsed, nowMicros);
+        }
+    }
+
+    private long limitAtRateSince(Packet packet, long nowMicros) {
+        double bytesPerMicro = (double) (received - packet.receivedBefore) / Math.max(1, nowMicros - packet.sentMicros);
+        return (long) (bytesPerMicro * (roundTripMicros + QUEUEING_MICROS));
+    }
+
+    /** A gap between receipts counts only in part, or a process that was merely paused would seem to have a slow link. */
+    private void noteProgress(boolean queued, long nowMicros) {
+        long gapMicros = Math.min(Math.max(0, nowMicros - progressAtMicros), QUEUEING_MICROS);
+        progressAtMicros = nowMicros;
+        queuedForMicros =
+                Math.max(0, Math.min(queuedForMicros + (queued ? gapMicros : -gapMicros), 2 * SLOW_AFTER_MICROS));
+    }
+}
