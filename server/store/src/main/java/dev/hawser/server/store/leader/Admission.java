@@ -68,7 +68,8 @@ final class Admission {
         if (known != null) {
             known.lane = lane;
         } else if (tryHold(message.attempt())) {
-            var request = new Request(lane, message, context.nowMicros());
+            var request =
+                    new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
             unanswered.put(request.id, request);
             context.trace().enter(request.id.id(), Trace.Stage.LEADER_ADMISSION);
             if (message.votesLast() && state.voteOn(request.id) == null) {
@@ -109,12 +110,13 @@ final class Admission {
         }
         unchecked.put(check, attempt);
         long indexAtArrival = state.index();
+        int turnRequest = turns.requestOf(attempt.id());
         batcher.log(null, Haste.NEXT, unused -> {
             unchecked.remove(check);
             release(attempt);
             Vote vote = voter.onReadOnly(attempt, indexAtArrival);
             context.courier().send(lane, new ToLane.Voted(AttemptId.of(attempt), context.group(), vote));
-            turns.leave(attempt.id(), Integer.MAX_VALUE);
+            turns.leave(attempt.id(), turnRequest);
         });
     }
 
@@ -185,7 +187,8 @@ final class Admission {
                 return;
             }
             awaited = turns.isAwaited(request.id.id());
-            turns.handOn(request.id.id());
+            // Its place in the log now protects the attempt as the turn did.
+            turns.leave(request.id.id(), request.turnRequest);
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.log(command, awaited ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
@@ -254,6 +257,9 @@ final class Admission {
         final List<Integer> groups;
         final Attempt attempt;
 
+        /** The request for a turn that it came under. A later one is its rerun's, after another group has denied it. */
+        final int turnRequest;
+
         Mailbox lane;
         long waitingSinceMicros;
 
@@ -261,7 +267,8 @@ final class Admission {
         @Nullable
         Tally othersVotes;
 
-        Request(Mailbox lane, ToGroup.Validate message, long arrivedAtMicros) {
+        Request(Mailbox lane, ToGroup.Validate message, int turnRequest, long arrivedAtMicros) {
+            this.turnRequest = turnRequest;
             this.lane = lane;
             this.groups = message.groups();
             this.attempt = message.attempt();

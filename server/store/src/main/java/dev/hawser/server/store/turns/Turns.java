@@ -108,9 +108,10 @@ public final class Turns {
         }
     }
 
-    /** Ends the id's turn because its attempt has been admitted, whose place in the log protects it as the turn did. */
-    public void handOn(TxId id) {
-        leave(id, Integer.MAX_VALUE);
+    /** Returns the number of the id's request for a turn, or -1 if it has none here. */
+    public int requestOf(TxId id) {
+        Ticket ticket = tickets.isEmpty() ? null : tickets.get(id);
+        return ticket == null ? -1 : ticket.request.request();
     }
 
     public void dropLapsed() {

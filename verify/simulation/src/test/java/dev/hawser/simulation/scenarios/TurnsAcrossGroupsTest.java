@@ -1,0 +1,36 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An attempt that one group has denied may still wait in another when its rerun's request for a turn gets there. If the old
+ * attempt took that ticket with it, the whole queue would stand until the gateway repeated the request, 300 ms later.
+ */
+class TurnsAcrossGroupsTest {
+    private final Scenario story = new Scenario(3, 3, 2);
+    private final Writers crowd = new Writers(story, 4);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aDeniedAttemptLeavesTheTicketOfItsRerunAlone(int readers) {
+        for (int round = 0; round < 40; round++) {
+            crowd.repeat("swap", (writer, tx) -> {
+                int number = crowd.all.indexOf(writer);
+                long sum = story.shares.stream()
+                        .mapToLong(share -> writer.share(share).counter("hot").get(tx))
+                        .sum();
+                if (number >= readers) {
+                    writer.share(story.shares.get(number % 2)).counter("hot").set(tx, sum % 1_000 + 1);
+                }
+            });
+            story.passMillis(round % 8 * 5);
+            crowd.finish();
+            story.passMillis(100 + round);
+        }
+
+        assertThat(crowd.longestWaitMillis()).isLessThan(150);
+    }
+}
