@@ -85,6 +85,7 @@ export class Engine implements ConnectionListener {
         return this.connection.send({ kind: 'stay' });
       case 'pulse':
       case 'gateways':
+      case 'fallbacks':
       case 'hotKey':
       case 'askReceipt':
       case 'turnIsNext':

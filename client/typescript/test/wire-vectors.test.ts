@@ -101,6 +101,7 @@ const toProcess: ToProcess[] = [
   { kind: 'pulse', probe: 128, time, unavailable: [300] },
   { kind: 'adminReply', request: 4, json: '{}' },
   { kind: 'closing' },
+  { kind: 'fallbacks', gateways: ['127.0.0.1:7400'] },
   { kind: 'referral', gateways: ['127.0.0.1:7400'] },
   { kind: 'gateways', gateways: ['127.0.0.1:7400'] },
   { kind: 'adopted', request: 5 },

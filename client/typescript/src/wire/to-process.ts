@@ -64,6 +64,7 @@ export type ToProcess =
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; json: string }
   | { kind: 'closing' }
+  | { kind: 'fallbacks'; gateways: string[] }
   | { kind: 'referral'; gateways: string[] }
   | { kind: 'gateways'; gateways: string[] }
   | { kind: 'adopted'; request: number }
@@ -134,6 +135,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'adminReply', request: input.varint(), json: input.string() };
     case 18:
       return { kind: 'closing' };
+    case 30:
+      return { kind: 'fallbacks', gateways: input.list(readString) };
     case 19:
       return { kind: 'referral', gateways: input.list(readString) };
     case 15:

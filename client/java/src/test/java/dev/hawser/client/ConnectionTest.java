@@ -297,6 +297,42 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void aProcessLeavesForAGatewayThatReachesItsSharesAndForNoOther() {
+        var other = new ScriptedGateway(loop);
+        gateway.others.put(gateway.dialled.get(0).equals("a:1") ? "b:1" : "a:1", other);
+        gateway.unavailable = List.of(YARD);
+        other.unavailable = List.of(YARD);
+        loop.passMillis(5_000);
+        assertThat(other.dialled).hasSize(1);
+        assertThat(gateway.isLinked()).isTrue();
+
+        other.unavailable = List.of();
+        loop.passMillis(1_000);
+
+        assertThat(gateway.isLinked()).isFalse();
+        assertThat(client.state()).isEqualTo(ConnectionState.CONNECTED);
+    }
+
+    @Test
+    void aBrokenLinkIsDialledAgainAndThenTheGatewaysInTheOrderThatWasAdvised() {
+        client.close();
+        List<String> order = new ArrayList<>(List.of("a:1", "b:1", "c:1", "d:1", "e:1"));
+        client = start(List.copyOf(order), false);
+        loop.passMillis(2_000);
+        String present = gateway.dialled.get(gateway.dialled.size() - 1);
+        order.remove(present);
+        order.add(0, present);
+        gateway.send(new ToProcess.Fallbacks(order));
+        gateway.dialled.clear();
+        gateway.down.addAll(order.subList(0, 4));
+
+        gateway.breakLink();
+        loop.passMillis(1_000);
+
+        assertThat(gateway.dialled).isEqualTo(order);
+    }
+
+    @Test
     void learnedGatewaysAreOnlyAFallback() {
         gateway.advertised = List.of("a:1", "learned:1");
         reconnect();

@@ -2,23 +2,32 @@ package dev.hawser.client.connection;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Chooses the gateway to dial. The given addresses are shuffled, so that processes spread out. Those learned from the
- * cluster are tried only after every given one has failed.
+ * Chooses the gateway to dial next, and how soon. The given addresses are shuffled, so that processes spread out, until a gateway says
+ * which suit this process best. Those learned from the cluster are tried only after every given one has failed. With each pass over
+ * them all, dialling gets slower and more patient.
  */
 final class AddressBook {
     private static final int MAX_LEARNED = 64;
 
+    private static final int MAX_DOUBLINGS = 10;
+
+    private final ConnectionTuning tuning;
     private final RandomGenerator random;
     private final List<String> given;
     private List<String> learned = List.of();
     private int nextGiven;
     private int triedInPass;
+    private int failures;
+    private int refusals;
+    private boolean isRanked;
 
-    AddressBook(List<String> given, RandomGenerator random) {
+    AddressBook(List<String> given, ConnectionTuning tuning, RandomGenerator random) {
+        this.tuning = tuning;
         this.random = random;
         this.given = shuffled(given);
     }
@@ -34,12 +43,13 @@ final class AddressBook {
         return address;
     }
 
-    /** Returns the address that {@link #next} will, having passed over the one to avoid. There must be another. */
-    String peekOtherThan(String avoided) {
-        for (int passed = 0; passed < size() && peek().equals(avoided); passed++) {
-            next();
+    /** There must be another. */
+    String nextOtherThan(String avoided) {
+        String address = next();
+        for (int passed = 0; passed < size() && address.equals(avoided); passed++) {
+            address = next();
         }
-        return peek();
+        return address;
     }
 
     /** Returns all addresses but one, in the order in which they would be dialled. */
@@ -53,6 +63,10 @@ final class AddressBook {
 
     /** Makes the address the next, if it is still known. */
     void turnTo(String address) {
+        if (isGiven(address)) {
+            nextGiven = given.indexOf(address);
+            triedInPass = triedInPass % size() < given.size() ? triedInPass : 0;
+        }
         for (int passed = 0; passed < 2 * size() && !peek().equals(address); passed++) {
             next();
         }
@@ -66,6 +80,60 @@ final class AddressBook {
     /** Notes that a session works well, so that the search after it starts with the given addresses again. */
     void restartPass() {
         triedInPass = 0;
+    }
+
+    /** Takes the order in which the present gateway would have them tried. The first has the process's shares, and the next have some. */
+    void rank(List<String> order, String present) {
+        Comparator<String> byRank =
+                Comparator.comparingInt(address -> order.contains(address) ? order.indexOf(address) : order.size());
+        given.sort(byRank);
+        learned = learned.stream().sorted(byRank).toList();
+        nextGiven = given.get(0).equals(present) ? 1 % given.size() : 0;
+        isRanked = true;
+    }
+
+    /** Tells whether the gateway is worth a second try when only its link has broken. */
+    boolean isBest(String address) {
+        return isRanked && given.get(0).equals(address);
+    }
+
+    /** Notes that a gateway has answered, but has sent the process away. */
+    void onRefused() {
+        refusals++;
+    }
+
+    /**
+     * Tells whether so many gateways have sent the process away that the trouble must be the cluster's. When that ends, the process would
+     * be at whichever address it had got to, and every gateway would have to copy every share. So it only asks them, until one welcomes it.
+     */
+    boolean isInOutage() {
+        return isRanked && refusals >= tuning.candidatesAtOnce();
+    }
+
+    /** Starts again at the best gateway. A whole pass follows before the next outage, as the first few may still refuse. */
+    void onOutageOver() {
+        nextGiven = 0;
+        triedInPass = 0;
+        failures = 0;
+        refusals = -size();
+    }
+
+    void onWelcomed() {
+        refusals = 0;
+    }
+
+    int welcomePatienceTicks() {
+        return tuning.deadTicks() + Math.min(failures / size(), tuning.deadTicks());
+    }
+
+    /** Counts a failure, and returns how long to wait. That is random, so that a gateway's processes do not return as one. */
+    long failAndDrawMicros() {
+        int failedPasses = Math.min(failures++ / size(), MAX_DOUBLINGS);
+        return random.nextLong(Math.min(tuning.firstRedialMicros() << failedPasses, tuning.longestRedialMicros()));
+    }
+
+    void forgetFailures() {
+        failures = 0;
     }
 
     void learn(List<String> gateways) {

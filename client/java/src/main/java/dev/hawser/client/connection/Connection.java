@@ -4,7 +4,6 @@ import dev.hawser.ConnectionState;
 import dev.hawser.client.ClientSettings;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -12,13 +11,12 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a session with some gateway. Its {@link Itinerary} says with which, and its {@link Health} how well that goes. */
+/**
+ * Keeps a session with some gateway. Its {@link AddressBook} says which to dial when it has none, its {@link RouteChooser} when to leave
+ * the one that it has, and its {@link Health} how well that goes.
+ */
 public final class Connection {
-    private static final long TICK_MICROS = Micros.ofMillis(250);
-
-    /** Ten seconds, in which a gateway that has just started can copy the shares of a full port. */
-    private static final int REFERRAL_TICKS = 40;
-
+    private final ConnectionTuning tuning = ConnectionTuning.DEFAULT;
     private final Loop loop;
     private final Dialer dialer;
     private final Listener listener;
@@ -26,13 +24,14 @@ public final class Connection {
     private final Tokens tokens;
     private final Probes probes = new Probes();
     private final Health health;
-    private final Itinerary itinerary;
-    private final Lookout lookout;
+    private final RouteChooser.Memory moves = new RouteChooser.Memory();
     private final Alarm redial;
     private final Troubles troubles;
 
     private @Nullable Timer ticker;
     private @Nullable Session session;
+    private @Nullable RouteChooser chooser;
+    private @Nullable AddressBook addresses;
     private long cluster;
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
@@ -40,16 +39,14 @@ public final class Connection {
         this.loop = loop;
         this.dialer = dialer;
         this.listener = listener;
-        health = new Health(loop, listener::onState);
-        itinerary = new Itinerary(settings, loop);
+        health = new Health(loop, tuning, probes, listener::onState);
         tokens = new Tokens(settings.token(), settings.executor(), loop);
-        lookout = new Lookout(loop, probes, this::scoutFor);
         redial = new Alarm(loop, this::dial);
         troubles = new Troubles(settings.addresses());
     }
 
     public void start() {
-        ticker = loop.every(TICK_MICROS, this::tick);
+        ticker = loop.every(tuning.tickMicros(), this::tick);
         dial();
     }
 
@@ -111,21 +108,32 @@ public final class Connection {
 
     /** Tells whether a second session may be had with a gateway that the cluster has named. */
     public boolean mayAlsoDial(String address) {
-        return session != null && session.isWelcomed() && !session.address.equals(address) && itinerary.allows(address);
+        return session != null
+                && session.isWelcomed()
+                && !session.address().equals(address)
+                && (settings.learnsGateways() || addresses().isGiven(address));
     }
 
     public void reconnect(String reason) {
         if (session != null) {
-            moveAtOnce(session, session.address, reason);
+            leaveFor(session, session.address(), reason);
         }
     }
 
-    private void moveAtOnce(Session current, String address, String reason) {
-        itinerary.turnTo(address);
+    /** A candidate has answered, so the process is not cut off, and gets its full time to start the next session. */
+    void switchTo(String address, String reason) {
+        if (session != null) {
+            health.onSignOfLife();
+            leaveFor(session, address, reason);
+        }
+    }
+
+    private void leaveFor(Session current, String address, String reason) {
         abandon(
                 current,
-                new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + current.address + ", as " + reason + "."));
-        // The gateway has not failed, and turns may be waiting, so there is no pause.
+                new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + current.address() + ", as " + reason + "."));
+        addresses().turnTo(address);
+        // Turns may be waiting, so there is no pause.
         redial.ringBy(loop.nowMicros());
     }
 
@@ -149,43 +157,77 @@ public final class Connection {
     public void close(Problem why) {
         troubles.onClosed(why);
         redial.cancel();
-        lookout.onSessionEnded();
         if (ticker != null) {
             ticker.cancel();
         }
         if (session != null) {
             session.flush();
-            session.close();
-            session = null;
+            endSession(session);
         }
         health.close();
     }
 
+    /** Made on first use, because shuffling needs the loop's randomness and the constructor runs on another thread. */
+    AddressBook addresses() {
+        if (addresses == null) {
+            addresses = new AddressBook(settings.addresses(), tuning, loop.random());
+        }
+        return addresses;
+    }
+
+    int unavailableShares() {
+        return health.unavailableShares();
+    }
+
+    boolean holdsNothing() {
+        return listener.holdsNothing();
+    }
+
+    ToGateway.Hello helloAhead() {
+        return listener.helloAhead(cluster, tokens.current());
+    }
+
+    ToGateway.Hello emptyHello() {
+        return new ToGateway.Hello(ToGateway.VERSION, cluster, tokens.current(), 0, List.of());
+    }
+
+    Session dial(String address, ToGateway.Hello hello, int patienceTicks, Session.Listener owner) {
+        int welcomeTicks = patienceTicks + tuning.dialTicks(probes.roundTripMicros());
+        return new Session(loop, dialer, address, hello, welcomeTicks, tuning.deadTicks(), owner);
+    }
+
     private void dial() {
-        int patienceTicks = itinerary.welcomePatienceTicks();
-        ToGateway.Hello hello = listener.hello(cluster, tokens.current());
-        session = new Session(
-                this,
-                loop,
-                dialer,
-                itinerary.next(),
+        int patienceTicks = addresses().welcomePatienceTicks();
+        String address = addresses().next();
+        boolean onlyAsks = addresses().isInOutage() && !addresses().isBest(address);
+        ToGateway.Hello hello = onlyAsks ? emptyHello() : listener.hello(cluster, tokens.current());
+        session = dial(
+                address,
                 settings.operator() ? hello.as(ToGateway.Hello.Role.OPERATOR) : hello,
-                patienceTicks);
+                patienceTicks,
+                new Main(onlyAsks));
+        chooser = new RouteChooser(loop, tuning, this, session, moves);
     }
 
     private void tick() {
         tokens.refreshIfDue();
         if (health.tickAndWasPaused()) {
-            itinerary.onWoken();
+            // The back-off was earned by an outage that may be long over.
+            addresses().forgetFailures();
         }
         if (session != null && session.tickAndIsDead()) {
             abandon(session, "it does not answer");
-        } else if (session != null && session.isWelcomed()) {
-            tend(session);
-        } else if (session != null && health.hasJustWoken()) {
-            // Its patience after a pause is as short as that for a welcome, so one frozen gateway would use it all up.
-            // At other times a slow welcome is more likely a herd's doing, which scouts would add to.
-            lookout.onProbed(session);
+        } else if (session != null && chooser != null) {
+            if (session.isWelcomed()) {
+                tend(session);
+            }
+            // After a pause, one frozen gateway would use up all the time that commits wait. At other times a slow
+            // welcome is more
+            // likely a herd's doing, which candidates would add to.
+            if (session.isWelcomed() || health.hasJustWoken()) {
+                chooser.onAsked();
+            }
+            chooser.tick();
         }
         health.review();
     }
@@ -193,10 +235,11 @@ public final class Connection {
     private void tend(Session current) {
         current.renew(tokens.current());
         probe();
-        lookout.onProbed(current);
-        current.tickMove();
-        if (itinerary.tickAndShouldLeave(current.ageTicks(), health.reachesAllShares())) {
-            abandon(current, "it cannot reach some of the open shares");
+        if (current.ageTicks() >= tuning.settledTicks()) {
+            addresses().forgetFailures();
+            if (health.reachesAllShares()) {
+                addresses().restartPass();
+            }
         }
     }
 
@@ -207,33 +250,19 @@ public final class Connection {
         send(new ToGateway.Probe(probes.next(Moment.now(loop))));
     }
 
-    private @Nullable Scout scoutFor(Session silent, int alreadyOut) {
-        String address = itinerary.toScout(silent.address, alreadyOut);
-        if (address == null) {
-            return null;
-        }
-        var hello = new ToGateway.Hello(ToGateway.VERSION, cluster, tokens.current(), 0, List.of());
-        return new Scout(dialer, address, hello, () -> {
-            itinerary.turnTo(address);
-            abandon(silent, "it does not answer, and another does");
-        });
-    }
-
-    void onHeard() {
-        lookout.onHeard();
-    }
-
-    void onMessage(Session from, ToProcess message) {
+    private void onMessage(Session from, ToProcess message) {
         if (message instanceof ToProcess.Welcome welcome) {
             onWelcome(from, welcome);
         } else if (message instanceof ToProcess.Goodbye goodbye) {
             onGoodbye(from, goodbye.problem());
-        } else if (message instanceof ToProcess.Closing) {
-            beginMove(from);
-        } else if (message instanceof ToProcess.Referral referral) {
-            followReferral(from, referral.gateways());
+        } else if (message instanceof ToProcess.Closing && chooser != null) {
+            chooser.onNotice();
+        } else if (message instanceof ToProcess.Referral referral && chooser != null) {
+            chooser.onReferral(referral.gateways());
+        } else if (message instanceof ToProcess.Fallbacks fallbacks) {
+            addresses().rank(fallbacks.gateways(), from.address());
         } else if (message instanceof ToProcess.Gateways gateways) {
-            itinerary.learn(gateways.addresses());
+            learn(gateways.addresses());
         } else if (message instanceof ToProcess.Pulse pulse) {
             probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
@@ -249,8 +278,9 @@ public final class Connection {
             return;
         }
         cluster = welcome.cluster();
-        itinerary.learn(welcome.gateways());
-        if (!settings.addresses().equals(List.of(from.address))) {
+        addresses().onWelcomed();
+        learn(welcome.gateways());
+        if (!settings.addresses().equals(List.of(from.address()))) {
             send(new ToGateway.MayMove(settings.addresses()));
         }
         probe();
@@ -258,44 +288,20 @@ public final class Connection {
         listener.onWelcome(welcome);
     }
 
-    private void beginMove(Session closing) {
-        closing.begin(new Move(
-                dialer,
-                itinerary.allBut(closing.address),
-                Move.UNTIL_THE_SESSION_ENDS,
-                () -> listener.helloAhead(cluster, tokens.current()),
-                address -> moveAtOnce(closing, address, "it is about to stop"),
-                () -> send(new ToGateway.Leave())));
-    }
-
-    private void followReferral(Session crowded, List<String> gateways) {
-        // An upload would have to start again, and a gateway that is not told the shares ahead would stall the view.
-        boolean isNew = listener.holdsNothing();
-        boolean isCheap = !crowded.isCongested()
-                && (isNew || listener.helloAhead(cluster, tokens.current()).role() == ToGateway.Hello.Role.SHORTCUT);
-        crowded.begin(new Move(
-                dialer,
-                isCheap ? itinerary.toFollow(gateways) : List.of(),
-                REFERRAL_TICKS,
-                () -> listener.helloAhead(cluster, tokens.current()),
-                address -> {
-                    itinerary.onReferralFollowed(isNew);
-                    moveAtOnce(crowded, address, "another suits this process better");
-                },
-                () -> send(new ToGateway.Stay())));
-    }
-
-    private void onGoodbye(Session from, Problem problem) {
-        var told = new Problem(problem.code(), "Gateway " + from.address + " says: " + problem.text());
-        abandon(from, told);
-        // An address that was only learned may since have gone to some other cluster, which says nothing about ours.
-        if (itinerary.isGiven(from.address)) {
-            listener.onRejected(told);
+    private void learn(List<String> gateways) {
+        if (settings.learnsGateways()) {
+            addresses().learn(gateways);
         }
     }
 
-    void onSignOfLife() {
-        health.onSignOfLife();
+    private void onGoodbye(Session from, Problem problem) {
+        var told = new Problem(problem.code(), "Gateway " + from.address() + " says: " + problem.text());
+        addresses().onRefused();
+        abandon(from, told);
+        // An address that was only learned may since have gone to some other cluster, which says nothing about ours.
+        if (addresses().isGiven(from.address())) {
+            listener.onRejected(told);
+        }
     }
 
     /**
@@ -308,22 +314,74 @@ public final class Connection {
         }
     }
 
-    void onDrained() {
-        listener.onDrained();
-    }
-
-    void abandon(Session lost, String reason) {
-        abandon(lost, new Problem(Problem.Code.UNAVAILABLE, "Gateway " + lost.address + " failed: " + reason + "."));
+    private void abandon(Session lost, String reason) {
+        abandon(lost, new Problem(Problem.Code.UNAVAILABLE, "Gateway " + lost.address() + " failed: " + reason + "."));
     }
 
     private void abandon(Session lost, Problem problem) {
-        troubles.onLost(lost, itinerary.isGiven(lost.address), problem, loop.nowMicros());
-        lost.close();
-        lookout.onSessionEnded();
-        session = null;
+        troubles.onLost(lost, addresses().isGiven(lost.address()), problem, loop.nowMicros());
+        endSession(lost);
         tokens.refresh();
-        redial.ringBy(loop.nowMicros() + itinerary.failAndDrawMicros());
+        redial.ringBy(loop.nowMicros() + addresses().failAndDrawMicros());
         listener.onSessionLost();
+    }
+
+    private void endSession(Session ending) {
+        ending.close();
+        if (chooser != null) {
+            chooser.close();
+        }
+        session = null;
+        chooser = null;
+    }
+
+    /** Hears the main session. During an outage that may only ask whether the gateway would take one. */
+    private final class Main implements Session.Listener {
+        private final boolean onlyAsks;
+
+        Main(boolean onlyAsks) {
+            this.onlyAsks = onlyAsks;
+        }
+
+        @Override
+        public void onMessage(Session from, ToProcess message) {
+            if (onlyAsks && message instanceof ToProcess.Welcome) {
+                endSession(from);
+                addresses().onOutageOver();
+                redial.ringBy(loop.nowMicros());
+            } else {
+                Connection.this.onMessage(from, message);
+            }
+        }
+
+        @Override
+        public void onLost(Session lost, String why) {
+            if (lost.isWelcomed()
+                    && lost.ageTicks() >= tuning.settledTicks()
+                    && addresses().isBest(lost.address())) {
+                addresses().turnTo(lost.address());
+            }
+            abandon(lost, why);
+        }
+
+        @Override
+        public void onHeard() {
+            if (chooser != null) {
+                chooser.onHeard();
+            }
+        }
+
+        @Override
+        public void onSignOfLife() {
+            if (!onlyAsks) {
+                health.onSignOfLife();
+            }
+        }
+
+        @Override
+        public void onDrained() {
+            listener.onDrained();
+        }
     }
 
     /** The rest of the client, as its connection sees it. */

@@ -5,23 +5,26 @@ import dev.hawser.kernel.runtime.Loop;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the {@link ConnectionState}. It follows how long no gateway has answered, not whether a link is up. A process
  * whose gateway dies is therefore never shown as disconnected if the next one answers in time.
  */
 final class Health {
-    /** Commits are refused after this long: 1.75 s, which leaves a tick to reach the next gateway. */
-    private static final int DISCONNECTED_TICKS = Session.DEAD_LINK_TICKS + 1;
-
     private final Loop loop;
     private final Consumer<ConnectionState> onChange;
-    private final Waking waking = new Waking(DISCONNECTED_TICKS - 1);
-    private int silentTicks = DISCONNECTED_TICKS;
+    private final ConnectionTuning tuning;
+    private final Probes probes;
+    private int silentTicks = Integer.MAX_VALUE;
+    private @Nullable Moment tickedAt;
+    private int wakingTicksLeft;
     private Set<Integer> unavailable = Set.of();
     private volatile ConnectionState state = ConnectionState.DISCONNECTED;
 
-    Health(Loop loop, Consumer<ConnectionState> onChange) {
+    Health(Loop loop, ConnectionTuning tuning, Probes probes, Consumer<ConnectionState> onChange) {
+        this.tuning = tuning;
+        this.probes = probes;
         this.loop = loop;
         this.onChange = onChange;
     }
@@ -35,8 +38,20 @@ final class Health {
         return state == ConnectionState.CONNECTED || state == ConnectionState.DEGRADED;
     }
 
+    /**
+     * Tells whether the process has just been paused. What it knows of the gateways is then old, and no reason to refuse a commit. A call
+     * can reach the loop ahead of the first tick, so an overdue tick counts too.
+     */
     boolean hasJustWoken() {
-        return waking.isRecent(Moment.now(loop));
+        return wakingTicksLeft > 0 || isTickOverdue(Moment.now(loop));
+    }
+
+    private boolean isTickOverdue(Moment now) {
+        return tickedAt != null && tickedAt.microsUntil(now) > tuning.settledTicks() * tuning.tickMicros();
+    }
+
+    int unavailableShares() {
+        return unavailable.size();
     }
 
     boolean reachesAllShares() {
@@ -49,8 +64,17 @@ final class Health {
 
     /** Counts a tick, and tells whether it is the first after a pause. */
     boolean tickAndWasPaused() {
-        silentTicks = Math.min(silentTicks + 1, DISCONNECTED_TICKS);
-        return waking.tickAndWasPaused(Moment.now(loop));
+        silentTicks = silentTicks < disconnectedTicks() ? silentTicks + 1 : Integer.MAX_VALUE;
+        Moment now = Moment.now(loop);
+        boolean wasPaused = isTickOverdue(now);
+        wakingTicksLeft = wasPaused ? disconnectedTicks() - 1 : Math.max(0, wakingTicksLeft - 1);
+        tickedAt = now;
+        return wasPaused;
+    }
+
+    /** It leaves a tick to reach the next gateway after the last was dropped, and more to a distant process. */
+    private int disconnectedTicks() {
+        return tuning.deadTicks() + 1 + tuning.dialTicks(probes.roundTripMicros());
     }
 
     void onSignOfLife() {
@@ -63,7 +87,7 @@ final class Health {
     }
 
     void review() {
-        if (silentTicks >= DISCONNECTED_TICKS) {
+        if (silentTicks >= disconnectedTicks()) {
             enter(ConnectionState.DISCONNECTED);
         } else {
             enter(reachesAllShares() ? ConnectionState.CONNECTED : ConnectionState.DEGRADED);

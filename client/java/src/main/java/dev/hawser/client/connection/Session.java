@@ -7,40 +7,64 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.PacketReader;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One link to one gateway, and the judgement of whether it still works.
+ * One link to one gateway: its hello, and the judgement of whether it still works. The main session is one, and so is each candidate for
+ * the next. Its owner counts the ticks, and sends the probes.
  *
  * <p>Silence is counted in ticks, not in time. A process that was paused then finds that one tick has passed, and reads
  * what has arrived meanwhile before it blames the gateway.
  */
 final class Session implements Link.Listener {
-    /** A link that has been silent for this long is dropped: 1.5 s. */
-    static final int DEAD_LINK_TICKS = 6;
 
-    final String address;
-    private final Connection connection;
+    /** Hears nothing more once the session is closed. */
+    interface Listener {
+        void onMessage(Session from, ToProcess message);
+
+        void onLost(Session lost, String why);
+
+        /** Some packet has come, which need not be a sign of life. */
+        default void onHeard() {}
+
+        default void onSignOfLife() {}
+
+        default void onDrained() {}
+    }
+
+    private final String address;
+    private final Listener listener;
+    private final int deadTicks;
     private final Link link;
     private final Outbox outbox;
     private final PacketReader reader = new PacketReader();
     private final int welcomePatienceTicks;
     private String token;
-    private @Nullable Move move;
     private boolean welcomed;
     private boolean closed;
     private int ageTicks;
     private int silentTicks;
     private int frameStartTick = -1;
 
-    Session(Connection connection, Loop loop, Dialer dialer, String address, ToGateway.Hello hello, int patienceTicks) {
-        this.connection = connection;
+    Session(
+            Loop loop,
+            Dialer dialer,
+            String address,
+            ToGateway.Hello hello,
+            int patienceTicks,
+            int deadTicks,
+            Listener listener) {
+        this.listener = listener;
+        this.deadTicks = deadTicks;
         this.address = address;
         this.token = hello.token();
         this.welcomePatienceTicks = patienceTicks;
         link = dialer.dial(address, this);
         outbox = new Outbox(loop, link);
         link.send(hello.encode());
+    }
+
+    String address() {
+        return address;
     }
 
     boolean isWelcomed() {
@@ -77,38 +101,19 @@ final class Session implements Link.Listener {
     /** Counts a tick, and tells whether the gateway has now been silent for too long. */
     boolean tickAndIsDead() {
         ageTicks++;
-        return ++silentTicks >= (welcomed ? DEAD_LINK_TICKS : welcomePatienceTicks);
-    }
-
-    /** Starts the search for this session's successor, which ends with the session. */
-    void begin(Move next) {
-        endMove();
-        move = next;
-        next.tryNext();
-    }
-
-    void tickMove() {
-        if (move != null) {
-            move.tick();
-        }
+        return ++silentTicks >= (welcomed ? deadTicks : welcomePatienceTicks);
     }
 
     void close() {
         closed = true;
         link.close();
-        endMove();
-    }
-
-    private void endMove() {
-        if (move != null) {
-            move.cancel();
-            move = null;
-        }
     }
 
     @Override
     public void onMessage(byte[] bytes) {
-        connection.onHeard();
+        if (!closed) {
+            listener.onHeard();
+        }
         for (ToProcess message : reader.read(bytes)) {
             if (closed) {
                 return;
@@ -122,7 +127,7 @@ final class Session implements Link.Listener {
             } else if (isSignOfLife(message)) {
                 onSignOfLife();
             }
-            connection.onMessage(this, message);
+            listener.onMessage(this, message);
         }
     }
 
@@ -142,16 +147,18 @@ final class Session implements Link.Listener {
 
     private void onSignOfLife() {
         silentTicks = 0;
-        connection.onSignOfLife();
+        listener.onSignOfLife();
     }
 
     @Override
     public void onDrained() {
-        connection.onDrained();
+        listener.onDrained();
     }
 
     @Override
     public void onClosed(String reason) {
-        connection.abandon(this, reason);
+        if (!closed) {
+            listener.onLost(this, reason);
+        }
     }
 }

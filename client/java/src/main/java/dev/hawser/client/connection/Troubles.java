@@ -36,7 +36,7 @@ final class Troubles {
     void onLost(Session lost, boolean addressWasGiven, Problem problem, long nowMicros) {
         latest = problem;
         if (addressWasGiven) {
-            byGivenAddress.put(lost.address, problem.text());
+            byGivenAddress.put(lost.address(), problem.text());
         }
         if (lost.isWelcomed() && nowMicros >= quietUntilMicros) {
             quietUntilMicros = nowMicros + LOG_GAP_MICROS;

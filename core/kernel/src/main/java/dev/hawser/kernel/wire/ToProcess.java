@@ -186,6 +186,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Gives the order in which to try the gateways if this session is lost. The first ones hold some of the process's shares already. */
+    record Fallbacks(List<String> gateways) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(30).writeStrings(gateways);
+        }
+    }
+
     /** Replaces the addresses that {@link Welcome} gave. A session can outlive all the other gateways that it knew. */
     record Gateways(List<String> addresses) implements ToProcess {
         @Override
@@ -278,6 +286,7 @@ public sealed interface ToProcess extends Message {
             case 20 -> new TurnIsNext();
             case 21 ->
                 new Excerpt(in.readList(run -> new Excerpt.Run(run.readInt(), run.readVarint(), run.readSlice())));
+            case 30 -> new Fallbacks(in.readList(ByteReader::readString));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -149,6 +149,7 @@ class WireVectorsTest {
         messages.put("pulse", new ToProcess.Pulse(128, TIME, List.of(300)));
         messages.put("adminReply", new ToProcess.AdminReply(4, "{}"));
         messages.put("closing", new ToProcess.Closing());
+        messages.put("fallbacks", new ToProcess.Fallbacks(List.of("127.0.0.1:7400")));
         messages.put("referral", new ToProcess.Referral(List.of("127.0.0.1:7400")));
         messages.put("gateways", new ToProcess.Gateways(List.of("127.0.0.1:7400")));
         messages.put("adopted", new ToProcess.Adopted(5));

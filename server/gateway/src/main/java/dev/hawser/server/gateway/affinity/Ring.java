@@ -133,9 +133,14 @@ public final class Ring {
         if (gateways.get(index).load() + process.load() > limit(process, tolerance)) {
             return false;
         }
-        return own < 0
-                || gateways.get(own).load() > limit(process, 2 * tolerance)
-                || distance(process.position(), own) - distance(process.position(), index) > WORTHWHILE_DISTANCE;
+        if (own < 0 || gateways.get(own).load() > limit(process, 2 * tolerance)) {
+            return true;
+        }
+        // A gateway that has come back takes its whole range again, from neighbours that can spare it.
+        boolean evensOut =
+                gateways.get(own).load() > meanLoad && gateways.get(index).load() < meanLoad * (1 - tolerance);
+        return distance(process.position(), own) - distance(process.position(), index)
+                > (evensOut ? 0 : WORTHWHILE_DISTANCE);
     }
 
     private double limit(Footprint process, double overMean) {

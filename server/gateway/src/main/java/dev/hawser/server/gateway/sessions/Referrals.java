@@ -66,6 +66,7 @@ final class Referrals {
                 session.locate();
                 Ring ring = rings.computeIfAbsent(session.usable, loads::ring);
                 session.misfit = ring.misfit(session.footprint);
+                session.tellFallbacks(ring);
                 if (now >= session.restsUntilMicros) {
                     movable.add(session);
                 }
@@ -93,6 +94,8 @@ final class Referrals {
         private Set<String> usable = Set.of();
         private Footprint footprint = new Footprint(0, 0, 1);
         private int shareCount;
+        private final boolean leansLeft = sessions.size() % 2 == 0;
+        private List<String> fallbacksTold = List.of();
         private double misfit;
         private boolean isNew;
         private Loads.@Nullable Move move;
@@ -170,6 +173,14 @@ final class Referrals {
             List<Runnable> joins = List.copyOf(heldOpens);
             heldOpens.clear();
             joins.forEach(Runnable::run);
+        }
+
+        private void tellFallbacks(Ring ring) {
+            List<String> order = ring.fallbackOrder(footprint, leansLeft);
+            if (!order.equals(fallbacksTold)) {
+                fallbacksTold = order;
+                send.accept(new ToProcess.Fallbacks(order));
+            }
         }
 
         private void locate() {

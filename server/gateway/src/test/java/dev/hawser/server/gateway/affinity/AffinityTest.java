@@ -74,8 +74,7 @@ class AffinityTest {
 
         fleet.down.clear();
         browse(fleet, 90);
-        // Those near the borders of its range stay with its neighbours.
-        assertThat(fleet.loads().get(10)).isGreaterThan(before.get(10) / 2);
+        assertThat(fleet.loads().get(10)).isGreaterThan(before.get(10) * 3 / 4);
         assertThat(median(fleet.held())).isLessThan(55);
     }
 

@@ -1,0 +1,278 @@
+package dev.hawser.client.connection;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a process leaves a gateway with which it still has a session. Whatever the reason, it does the same: it starts a
+ * <em>candidate</em> session at another gateway, and switches once that has shown that it would do better. Until then the present
+ * session goes on, so a false alarm costs one hello.
+ */
+final class RouteChooser {
+    private static final int HOP_GROWTH = 3;
+
+    /** Why another gateway is looked for. */
+    private enum Reason {
+        /** The fault may be the network's or the process's own. A welcome that overtakes the silent gateway shows that it is not. */
+        SILENCE("it does not answer, and another does"),
+        /** The gateway may be the one that is cut off. If the group is down, no candidate gets ready, and nobody moves. */
+        SHARES_OUT_OF_REACH("it cannot reach some of the open shares"),
+        NOTICE("it is about to stop"),
+        REFERRAL("another suits this process better");
+
+        final String text;
+
+        Reason(String text) {
+            this.text = text;
+        }
+    }
+
+    private final Loop loop;
+    private final ConnectionTuning tuning;
+    private final Connection connection;
+    private final Session present;
+    private final Memory memory;
+    private final Alarm silenceAlarm;
+    private final Map<Reason, Search> searches = new EnumMap<>(Reason.class);
+    private long heardAtMicros;
+    private @Nullable Long unansweredSinceMicros;
+    private int ticksToHop;
+
+    /** What outlasts a session, and keeps a process from moving too often. */
+    static final class Memory {
+        private long trustsUntilMicros = Long.MIN_VALUE;
+        private long declinesUntilMicros = Long.MIN_VALUE;
+        private int freeReferrals;
+        private int hopTicks;
+        private int healthyTicks;
+    }
+
+    RouteChooser(Loop loop, ConnectionTuning tuning, Connection connection, Session present, Memory memory) {
+        this.loop = loop;
+        this.tuning = tuning;
+        this.connection = connection;
+        this.present = present;
+        this.memory = memory;
+        heardAtMicros = loop.nowMicros() - tuning.suspectMicros();
+        silenceAlarm = new Alarm(loop, this::onSilence);
+    }
+
+    /** Notes that the present gateway owes an answer. */
+    void onAsked() {
+        if (unansweredSinceMicros == null) {
+            unansweredSinceMicros = loop.nowMicros();
+            silenceAlarm.ringBy(suspectAtMicros(unansweredSinceMicros));
+        }
+    }
+
+    void onHeard() {
+        heardAtMicros = loop.nowMicros();
+        unansweredSinceMicros = null;
+        end(Reason.SILENCE);
+    }
+
+    void onNotice() {
+        end(Reason.REFERRAL);
+        begin(Reason.NOTICE, others());
+    }
+
+    /** An address that the process was not given may be meant for others. */
+    void onReferral(List<String> gateways) {
+        // An upload would have to start again, and a gateway that is not told the shares ahead would stall the view.
+        boolean isCheap = !present.isCongested()
+                && (connection.holdsNothing()
+                        || !connection.helloAhead().shares().isEmpty());
+        boolean follows = isCheap && loop.nowMicros() >= memory.declinesUntilMicros;
+        begin(
+                Reason.REFERRAL,
+                follows
+                        ? gateways.stream()
+                                .filter(connection.addresses()::isGiven)
+                                .toList()
+                        : List.of());
+    }
+
+    void tick() {
+        List.copyOf(searches.values()).forEach(Search::tick);
+        if (!present.isWelcomed()) {
+            return;
+        }
+        if (connection.unavailableShares() == 0) {
+            end(Reason.SHARES_OUT_OF_REACH);
+            ticksToHop = 0;
+            memory.healthyTicks = Math.min(memory.healthyTicks + 1, tuning.longestHopTicks());
+            memory.hopTicks = memory.healthyTicks == tuning.longestHopTicks() ? 0 : memory.hopTicks;
+        } else if (!others().isEmpty()) {
+            onShareOutOfReach();
+        }
+    }
+
+    void close() {
+        silenceAlarm.cancel();
+        List.copyOf(searches.keySet()).forEach(this::end);
+    }
+
+    /** If a group is down or overloaded, all its processes get here together. So they ask at random times, and ever more rarely. */
+    private void onShareOutOfReach() {
+        memory.healthyTicks = 0;
+        int waitTicks = Math.max(memory.hopTicks, tuning.firstHopTicks());
+        if (ticksToHop == 0) {
+            ticksToHop = waitTicks + loop.random().nextInt(waitTicks);
+        }
+        if (--ticksToHop == 0) {
+            memory.hopTicks = Math.min(HOP_GROWTH * waitTicks, tuning.longestHopTicks());
+            begin(Reason.SHARES_OUT_OF_REACH, List.of(connection.addresses().nextOtherThan(present.address())));
+        }
+    }
+
+    /** The probe gets its time too, since a process that was itself paused has heard nothing because it asked nothing. */
+    private long suspectAtMicros(long askedAtMicros) {
+        return Math.max(heardAtMicros + tuning.suspectMicros(), askedAtMicros + tuning.suspectMicros() / 2)
+                + 2 * connection.probes().roundTripMicros();
+    }
+
+    private void onSilence() {
+        long now = loop.nowMicros();
+        Search search = searches.get(Reason.SILENCE);
+        if (search != null) {
+            search.askNext();
+        } else if (unansweredSinceMicros == null || now < memory.trustsUntilMicros) {
+            return;
+        } else if (now < suspectAtMicros(unansweredSinceMicros)) {
+            silenceAlarm.ringBy(suspectAtMicros(unansweredSinceMicros));
+        } else {
+            // Candidates must not add much to an overload.
+            memory.trustsUntilMicros = now + tuning.prepareTicks() * tuning.tickMicros();
+            begin(
+                    Reason.SILENCE,
+                    others().stream().limit(tuning.candidatesAtOnce()).toList());
+        }
+    }
+
+    private List<String> others() {
+        return connection.addresses().allBut(present.address());
+    }
+
+    private void begin(Reason reason, List<String> addresses) {
+        end(reason);
+        var search = new Search(reason, addresses);
+        searches.put(reason, search);
+        search.askNext();
+    }
+
+    private void end(Reason reason) {
+        Search search = searches.remove(reason);
+        if (search != null) {
+            search.candidates.forEach(Session::close);
+        }
+    }
+
+    /** The candidates that are asked for one reason. */
+    private final class Search implements Session.Listener {
+        private final Reason reason;
+        private final Deque<String> unasked;
+        private final List<Session> candidates = new ArrayList<>();
+        private int ticks;
+        private long probes;
+        private int betterPulses;
+
+        Search(Reason reason, List<String> addresses) {
+            this.reason = reason;
+            unasked = new ArrayDeque<>(addresses);
+        }
+
+        void askNext() {
+            String address = unasked.poll();
+            if (address == null) {
+                if (candidates.isEmpty()) {
+                    giveUp();
+                }
+            } else if (reason == Reason.SILENCE) {
+                // Should the session die first, the gateways that have been as silent are passed over.
+                connection.addresses().turnTo(address);
+                candidates.add(connection.dial(address, connection.emptyHello(), tuning.deadTicks(), this));
+                silenceAlarm.cancel();
+                silenceAlarm.ringBy(loop.nowMicros() + tuning.tickMicros());
+            } else {
+                // A gateway that lacks the shares must copy them, which can take seconds. This hello has it start.
+                candidates.add(connection.dial(address, connection.helloAhead(), 2 * tuning.deadTicks(), this));
+            }
+        }
+
+        void tick() {
+            // A gateway that is stopping sets the limit itself.
+            if (++ticks >= tuning.prepareTicks() && reason != Reason.NOTICE) {
+                giveUp();
+                return;
+            }
+            for (Session candidate : List.copyOf(candidates)) {
+                if (candidate.tickAndIsDead()) {
+                    onLost(candidate, "it does not answer");
+                } else if (candidate.isWelcomed()) {
+                    probe(candidate);
+                }
+            }
+        }
+
+        @Override
+        public void onMessage(Session candidate, ToProcess message) {
+            if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
+                onLost(candidate, "it declines");
+            } else if (message instanceof ToProcess.Welcome) {
+                if (reason == Reason.SILENCE) {
+                    switchTo(candidate);
+                } else {
+                    probe(candidate);
+                }
+            } else if (message instanceof ToProcess.Pulse pulse && isReady(pulse)) {
+                switchTo(candidate);
+            }
+        }
+
+        @Override
+        public void onLost(Session candidate, String why) {
+            candidate.close();
+            candidates.remove(candidate);
+            askNext();
+        }
+
+        private boolean isReady(ToProcess.Pulse pulse) {
+            if (reason != Reason.SHARES_OUT_OF_REACH) {
+                return pulse.unavailable().size() <= connection.unavailableShares();
+            }
+            // When a group comes back, the candidate may only be the first to say so.
+            betterPulses = pulse.unavailable().size() < connection.unavailableShares() ? betterPulses + 1 : 0;
+            return betterPulses > 1;
+        }
+
+        private void probe(Session candidate) {
+            candidate.send(new ToGateway.Probe(++probes).encode());
+        }
+
+        private void switchTo(Session candidate) {
+            // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
+            if (reason == Reason.REFERRAL
+                    && !(connection.holdsNothing() && ++memory.freeReferrals <= tuning.freeReferrals())) {
+                memory.declinesUntilMicros = loop.nowMicros() + tuning.referralRestMicros();
+            }
+            connection.switchTo(candidate.address(), reason.text);
+        }
+
+        private void giveUp() {
+            end(reason);
+            if (reason == Reason.NOTICE) {
+                connection.send(new ToGateway.Leave());
+            } else if (reason == Reason.REFERRAL) {
+                connection.send(new ToGateway.Stay());
+            }
+        }
+    }
+}
