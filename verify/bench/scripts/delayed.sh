@@ -13,8 +13,16 @@ unset DELAYED_NETWORK
 source "$(dirname "$0")/delay-line.sh"
 
 ip link set lo mtu 60000 up
-start_delay_line "$(awk "BEGIN { printf \"%d\", $1 * 1000 / 2 }")" $((($(nproc) + 3) / 4))
+# The delay line gets a fifth of the cores to itself. It wakes every receiver, and the scheduler likes to run a woken thread
+# where its waker is, so on shared cores the whole benchmark would crowd onto those few.
+mapfile -t cores < <(taskset -pc $$ | sed 's/.*: //' | tr , '\n' | awk -F- '{ for (i = $1; i <= $NF; i++) print i }')
+((${#cores[@]} >= 2)) || { echo "This needs two cores or more." >&2 && exit 1; }
+own=$(((${#cores[@]} + 3) / 5))
+list() { local IFS=, && echo "$*"; }
+
+taskset -pc "$(list "${cores[@]: -own}")" $$ >/dev/null
+start_delay_line "$(awk "BEGIN { printf \"%d\", $1 * 1000 / 2 }")" $own
 trap stop_delay_line EXIT
 tc qdisc add dev lo clsact
 tc filter add dev lo egress protocol ip u32 match u32 0 0 action mirred egress redirect dev delay0
-"${@:2}"
+taskset -c "$(list "${cores[@]:0:${#cores[@]}-own}")" "${@:2}"
