@@ -19,17 +19,15 @@ import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.Heartbeats;
-import dev.hawser.server.directory.copy.Liveness;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
-import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.LocalReplicas;
@@ -67,9 +65,8 @@ public final class Server {
 
     private final Loop loop;
     private final Control control;
-    private final Bypasses mesh;
     private final Courier courier;
-    private final Leaders leaders;
+    private final Paths paths;
     private final Heartbeats heartbeats;
     private final Membership membership;
     private final Survey survey;
@@ -90,18 +87,16 @@ public final class Server {
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         Member self = settings.self();
         heap = new Heap(settings.heapBytes(), self.gateway());
-        mesh = new Bypasses(world.mesh());
         loop = world.loop("control");
         Loop chores = diskWatch.watch(world.loop("disk-chores"));
         var clock = new ClusterClock(loop::nowMicros);
-        leaders = new Leaders(loop::nowMicros);
-        courier = new Courier(mesh, loop, clock);
+        paths = new Paths(world.mesh(), loop::nowMicros);
+        courier = new Courier(paths, loop, clock);
 
         var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
-        var liveness = new Liveness(loop::nowMicros);
-        control = new Control(self.id(), loop, copy, new DirectoryClient(loop, courier, copy), liveness);
+        control = new Control(self.id(), loop, copy, new DirectoryClient(loop, courier, copy), paths);
         heartbeats = new Heartbeats(
-                loop, new Courier(world.mesh(), loop, clock), mesh, copy, liveness, settings.seeds(), this::fitness);
+                loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
@@ -114,9 +109,8 @@ public final class Server {
         var tenants = new Tenants(
                 control,
                 courier,
-                mesh,
                 clock,
-                leaders,
+                paths,
                 catalog,
                 settings.store(),
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
@@ -134,9 +128,8 @@ public final class Server {
         gateway = self.gateway()
                 ? new Gateway(
                         settings.gateway(),
-                        mesh,
                         clock,
-                        leaders,
+                        paths,
                         catalog,
                         authenticator,
                         world.meters(),
@@ -226,7 +219,7 @@ public final class Server {
         if (shutdown.isHalting()) {
             return;
         }
-        var mailbox = new ServerMailbox(leaders, mesh, heartbeats, control.client(), survey, this::forceRejoin);
+        var mailbox = new ServerMailbox(paths, heartbeats, control.client(), survey, this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         if (replicas != null) {
             control.copy().onSaved(directory -> replicas.reconcile());
@@ -292,7 +285,7 @@ public final class Server {
                 LOG.warn("Memory is short: {}", report.describe(control.self()));
             }
         }
-        heap.setClusterFull(heapLevel == Heap.Level.FULL || control.liveness().isAnyFull());
+        heap.setClusterFull(heapLevel == Heap.Level.FULL || control.paths().isAnyFull());
     }
 
     private boolean isDiskWorking() {

@@ -59,7 +59,7 @@ final class ServerCatalog implements Catalog {
 
     /** Returns the gateways by server, with what their heartbeats say. */
     List<GatewayLoad> gatewayLoads() {
-        Map<Integer, Integer> loads = control.liveness().loadsByGateway();
+        Map<Integer, Integer> loads = control.paths().loadsByGateway();
         return serving.stream()
                 .sorted(Comparator.comparingInt(Member::id))
                 .map(member -> new GatewayLoad(

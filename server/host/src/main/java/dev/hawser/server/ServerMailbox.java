@@ -3,32 +3,25 @@ package dev.hawser.server;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.DirectoryClient;
-import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import java.util.function.IntConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
-record ServerMailbox(
-        Leaders leaders,
-        Bypasses bypasses,
-        Heartbeats heartbeats,
-        DirectoryClient client,
-        Survey survey,
-        IntConsumer forceRejoin)
+record ServerMailbox(Paths paths, Heartbeats heartbeats, DirectoryClient client, Survey survey, IntConsumer forceRejoin)
         implements Courier.Handler<ToServer> {
 
     @Override
     public void handle(int from, ToServer message) {
         if (message instanceof ToServer.Leading leading) {
-            leaders.heard(leading.group(), from, leading.term(), leading.settled());
+            paths.onLeading(leading.group(), from, leading.term(), leading.settled());
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
         } else if (message instanceof ToServer.Gaps gaps) {
-            bypasses.onGaps(from, gaps);
+            paths.onGaps(from, gaps);
         } else if (message instanceof ToServer.Forward forward) {
-            bypasses.onForward(from, forward);
+            paths.onForward(from, forward);
         } else if (message instanceof ToServer.AskDirectory ask) {
             heartbeats.onAskDirectory(from, ask);
         } else if (message instanceof ToServer.DirectoryUpdate update) {

@@ -3,7 +3,6 @@ package dev.hawser.server;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.group.DirectoryMachine;
@@ -12,7 +11,7 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.Tenant;
@@ -25,9 +24,8 @@ import org.jspecify.annotations.Nullable;
 record Tenants(
         Control control,
         Courier courier,
-        Mesh mesh,
         ClusterClock clock,
-        Leaders leaders,
+        Paths paths,
         Roster roster,
         StoreSettings settings,
         MemoryBudget memory,
@@ -40,17 +38,7 @@ record Tenants(
         return group.number() == Directory.GROUP
                 ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy()))
                 : new OfStore(new StoreGroup(
-                        group.number(),
-                        group.bornAfter(),
-                        loop,
-                        mesh,
-                        clock,
-                        leaders,
-                        roster,
-                        settings,
-                        memory,
-                        heap,
-                        meters));
+                        group.number(), group.bornAfter(), loop, clock, paths, roster, settings, memory, heap, meters));
     }
 
     private record OfDirectory(DirectoryMachine machine) implements Tenant {

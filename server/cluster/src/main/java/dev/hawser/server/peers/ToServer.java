@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a server's own mailbox takes. */
 public sealed interface ToServer extends Message {
-    /** A leader's announcement, for {@link Leaders#heard}. */
+    /** A leader's announcement, for {@link Paths#onLeading}. */
     record Leading(int group, int term, long settled) implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -113,7 +113,7 @@ public sealed interface ToServer extends Message {
     }
 
     /**
-     * Goes with each heartbeat, for {@link Bypasses}. Both lists are empty as a rule.
+     * Goes with each heartbeat, for {@link Paths}. Both lists are empty as a rule.
      *
      * @param unheard the members that the sender has not heard lately
      * @param unheardBy the members who say that of the sender

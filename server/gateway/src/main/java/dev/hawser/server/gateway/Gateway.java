@@ -2,7 +2,6 @@ package dev.hawser.server.gateway;
 
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
@@ -16,7 +15,7 @@ import dev.hawser.server.gateway.sessions.Reception;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,23 +33,21 @@ public final class Gateway {
     /** Makes a gateway that does nothing until it is started. The hub's loop may also be a lane's. */
     public Gateway(
             GatewaySettings settings,
-            Mesh mesh,
             ClusterClock clock,
-            Leaders leaders,
+            Paths paths,
             Catalog catalog,
             Authenticator authenticator,
             Meters meters,
             Loop hubLoop,
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
-        this.loads = new Loads(mesh.self(), settings.affinity(), hubLoop::nowMicros);
-        this.hub = new Hub(settings, hubLoop, mesh, clock, leaders, catalog);
+        this.loads = new Loads(paths.self(), settings.affinity(), hubLoop::nowMicros);
+        this.hub = new Hub(settings, hubLoop, clock, paths, catalog);
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(
                 settings,
-                mesh,
                 clock,
-                leaders,
+                paths,
                 catalog,
                 authenticator,
                 meters,

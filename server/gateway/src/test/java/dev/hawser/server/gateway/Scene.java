@@ -23,7 +23,7 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ final class Scene implements Mesh {
 
     final ManualLoop loop = new ManualLoop();
     final ClusterClock clock = new ClusterClock(loop::nowMicros);
-    final Leaders leaders = new Leaders(loop::nowMicros);
+    final Paths paths = new Paths(this, loop::nowMicros);
     final ScriptedCatalog catalog = new ScriptedCatalog(2);
     final ShareEntry yard = catalog.add("yard", 1);
     final ShareEntry berth = catalog.add("berth", 2);
@@ -62,8 +62,7 @@ final class Scene implements Mesh {
 
     Scene(GatewaySettings settings) {
         clock.witness(START);
-        gateway = new Gateway(
-                settings, this, clock, leaders, catalog, this::authenticate, Meters.NONE, loop, List.of(loop));
+        gateway = new Gateway(settings, clock, paths, catalog, this::authenticate, Meters.NONE, loop, List.of(loop));
         gateway.start();
         settle();
     }

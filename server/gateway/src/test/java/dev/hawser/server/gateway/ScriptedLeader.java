@@ -6,12 +6,12 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedFilter;
-import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToHub.Feed;
@@ -68,7 +68,7 @@ final class ScriptedLeader {
     ScriptedLeader(Scene scene, int group) {
         this.scene = scene;
         this.group = group;
-        scene.loop.every(Leaders.ANNOUNCE_PERIOD_MICROS, this::announce);
+        scene.loop.every(Silence.SHIPPED.tickMicros(), this::announce);
         announce();
     }
 
@@ -219,7 +219,7 @@ final class ScriptedLeader {
 
     private void announce() {
         if (up) {
-            scene.leaders.heard(group, 10 + term, term, 0);
+            scene.paths.onLeading(group, 10 + term, term, 0);
         }
     }
 }

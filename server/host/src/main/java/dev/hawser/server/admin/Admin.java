@@ -86,7 +86,7 @@ public final class Admin {
     /** A new group starts only once all its founders are up, and until it has, no id can be resolved. */
     private void grow(Layout layout, int groups, Answer<Object> answer) {
         List<Integer> down = layout.activeStores().stream()
-                .filter(store -> !control.liveness().isUp(store))
+                .filter(store -> !control.paths().isUp(store))
                 .toList();
         Refusal.unless(down.isEmpty(), "servers %s are down; start, drain or remove them before adding groups", down);
         Refusal.unless(groups >= 1, "say how many groups there should be");
@@ -115,7 +115,7 @@ public final class Admin {
         for (GroupView group : leaderless) {
             for (int server : group.running()) {
                 var order = new ToServer.ForceRejoin(
-                        group.entry.number(), control.liveness().runOf(server));
+                        group.entry.number(), control.paths().runOf(server));
                 courier.send(Mailbox.ofServer(server), order);
             }
         }

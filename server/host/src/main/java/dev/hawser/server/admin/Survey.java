@@ -69,7 +69,7 @@ public final class Survey {
         Set<Integer> awaited = new TreeSet<>(List.of(control.self()));
         layout.members().stream()
                 .map(ServerEntry::id)
-                .filter(control.liveness()::isUp)
+                .filter(control.paths()::isUp)
                 .forEach(awaited::add);
         long number = control.loop().random().nextLong();
         rounds.put(number, new Round(awaited, new TreeMap<>(), control.loop().nowMicros() + PATIENCE_MICROS, answer));

@@ -2,12 +2,12 @@ package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.directory.copy.DirectoryCopy;
-import dev.hawser.server.directory.copy.Liveness;
 import dev.hawser.server.directory.group.DirectoryClient;
+import dev.hawser.server.peers.Paths;
 
 /**
  * The parts of a server that concern the cluster as a whole.
  *
  * @param loop the control loop, to which the client belongs
  */
-public record Control(int self, Loop loop, DirectoryCopy copy, DirectoryClient client, Liveness liveness) {}
+public record Control(int self, Loop loop, DirectoryCopy copy, DirectoryClient client, Paths paths) {}

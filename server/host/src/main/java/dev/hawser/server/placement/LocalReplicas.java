@@ -122,7 +122,7 @@ public final class LocalReplicas {
         return running.entrySet().stream()
                 .anyMatch(entry -> !entry.getValue().followsAnother()
                         && entry.getValue().otherVoters().stream()
-                                .anyMatch(voter -> control.liveness().isFitToLead(voter, entry.getKey())));
+                                .anyMatch(voter -> control.paths().isFitToLead(voter, entry.getKey())));
     }
 
     /** Stops the replicas, and closes their files. */
@@ -161,7 +161,7 @@ public final class LocalReplicas {
         LocalReplica directoryReplica = running.get(Directory.GROUP);
         Directory directory = control.copy().latest();
         if (directoryReplica != null && directoryReplica.isLeading() && directory != null) {
-            Planner.next(directory.layout(), control.liveness()::isSteady, control.liveness()::takesReplicas)
+            Planner.next(directory.layout(), control.paths()::isSteady, control.paths()::takesReplicas)
                     .ifPresent(step -> planning.run(answer -> {
                         LOG.info("Next step of placement: {}", step);
                         control.client().submit(step, answer);

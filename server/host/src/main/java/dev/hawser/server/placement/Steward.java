@@ -10,7 +10,7 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
-import dev.hawser.server.directory.copy.Liveness;
+import dev.hawser.server.peers.Paths;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -113,10 +113,10 @@ final class Steward {
     }
 
     private void considerHandOver(ReplicaStatus status, Layout layout, GroupEntry entry) {
-        Liveness liveness = control.liveness();
+        Paths paths = control.paths();
         List<Integer> active = layout.activeStores();
         List<Integer> fit = status.voters().stream()
-                .filter(voter -> voter != control.self() && liveness.isFitToLead(voter, group))
+                .filter(voter -> voter != control.self() && paths.isFitToLead(voter, group))
                 .toList();
         List<Integer> welcome = fit.stream()
                 .filter(voter -> active.contains(voter) && entry.wanted().contains(voter))
@@ -124,7 +124,7 @@ final class Steward {
         int preferred = entry.preferredLeader();
         if (stopping) {
             handOver(welcome.isEmpty() ? fit : welcome, URGENT_HAND_OVER_PAUSE_MICROS);
-        } else if (welcome.contains(preferred) && liveness.isProvenFor(preferred, group)) {
+        } else if (welcome.contains(preferred) && paths.isProvenFor(preferred, group)) {
             handOver(List.of(preferred), HAND_OVER_PAUSE_MICROS);
         } else if (!active.contains(control.self())) {
             handOver(welcome, HAND_OVER_PAUSE_MICROS);

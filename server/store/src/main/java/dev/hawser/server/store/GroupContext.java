@@ -8,7 +8,7 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;
 
@@ -22,7 +22,7 @@ public record GroupContext(
         Loop loop,
         Courier courier,
         ClusterClock clock,
-        Leaders leaders,
+        Paths paths,
         Roster roster,
         StoreSettings settings,
         MemoryBudget memory,
@@ -33,7 +33,7 @@ public record GroupContext(
     }
 
     public void sendToGroup(int otherGroup, ToGroup message) {
-        leaders.send(courier, otherGroup, message);
+        paths.sendToLeader(courier, otherGroup, message);
     }
 
     public void sendToHub(int server, Message message) {

@@ -8,14 +8,13 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
@@ -54,9 +53,8 @@ public final class StoreGroup {
             int group,
             long bornAfter,
             Loop loop,
-            Mesh mesh,
             ClusterClock clock,
-            Leaders leaders,
+            Paths paths,
             Roster roster,
             StoreSettings settings,
             MemoryBudget memory,
@@ -66,9 +64,9 @@ public final class StoreGroup {
         context = new GroupContext(
                 group,
                 loop,
-                new Courier(mesh, loop, clock),
+                new Courier(paths, loop, clock),
                 clock,
-                leaders,
+                paths,
                 roster,
                 settings,
                 memory,

@@ -9,7 +9,7 @@ import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import java.util.List;
 
@@ -27,7 +27,7 @@ public final class LoneServer implements Mesh, Roster {
                 loop,
                 new Courier(this, loop, clock),
                 clock,
-                new Leaders(loop::nowMicros),
+                new Paths(this, loop::nowMicros),
                 this,
                 StoreSettings.DEFAULT,
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),

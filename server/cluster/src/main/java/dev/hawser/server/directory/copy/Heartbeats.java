@@ -2,11 +2,12 @@ package dev.hawser.server.directory.copy;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
-import dev.hawser.server.peers.Bypasses;
 import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import java.util.List;
 import java.util.Set;
@@ -21,15 +22,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Heartbeats {
     private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
-    private static final long PERIOD_MICROS = Micros.ofMillis(200);
     private static final long FETCH_PATIENCE_MICROS = Micros.ofMillis(300);
     private static final long COMPLAINT_PERIOD_MICROS = Micros.ofSeconds(10);
 
     private final Loop loop;
     private final Courier courier;
-    private final Bypasses bypasses;
     private final DirectoryCopy copy;
-    private final Liveness liveness;
+    private final Paths paths;
     private final List<Integer> seeds;
     private final Supplier<Fitness> fitness;
     private final long run;
@@ -40,16 +39,14 @@ public final class Heartbeats {
     public Heartbeats(
             Loop loop,
             Courier courier,
-            Bypasses bypasses,
             DirectoryCopy copy,
-            Liveness liveness,
+            Paths paths,
             List<Integer> seeds,
             Supplier<Fitness> fitness) {
         this.loop = loop;
         this.courier = courier;
-        this.bypasses = bypasses;
         this.copy = copy;
-        this.liveness = liveness;
+        this.paths = paths;
         this.seeds = seeds;
         this.fitness = fitness;
         run = loop.random().nextLong() | 1;
@@ -63,7 +60,7 @@ public final class Heartbeats {
 
     public Timer start() {
         beat();
-        return loop.every(PERIOD_MICROS, this::beat);
+        return loop.every(Silence.SHIPPED.heartbeatMicros(), this::beat);
     }
 
     /** Returns the number that tells this run of the server from its others. */
@@ -78,7 +75,7 @@ public final class Heartbeats {
                     + " belongs to another cluster, and is ignored. Run 'hawser init' on one server only");
             return;
         }
-        liveness.heard(from, heartbeat);
+        paths.onHeartbeat(from, heartbeat);
         if (heartbeat.version() > copy.version() && loop.nowMicros() >= nextFetchMicros) {
             nextFetchMicros = loop.nowMicros() + FETCH_PATIENCE_MICROS;
             send(from, new ToServer.AskDirectory(copy.shares().count()));
@@ -111,9 +108,9 @@ public final class Heartbeats {
             directory.layout().members().forEach(server -> servers.add(server.id()));
         }
         ToServer.Alive heartbeat = heartbeat();
-        liveness.heard(courier.self(), heartbeat);
+        paths.onHeartbeat(courier.self(), heartbeat);
         servers.remove(courier.self());
-        ToServer.Gaps gaps = bypasses.onBeat(servers);
+        ToServer.Gaps gaps = paths.tickServers(servers);
         for (int server : servers) {
             send(server, heartbeat);
             send(server, gaps);

@@ -155,7 +155,7 @@ public final class Commits {
         // Only an awaited vote shows that the way is open now, as a stray one may be seconds old. And a leader can
         // say no without its majority, so one on this very server would hide that both are cut off.
         if (!(voted.vote() instanceof Vote.No)) {
-            routes.hub().progress(voted.group()).heard();
+            routes.onAnswerFrom(voted.group());
         }
         if (voted.vote() instanceof Vote.Expired) {
             expire(flight, request);

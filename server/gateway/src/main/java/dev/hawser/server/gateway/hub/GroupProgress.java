@@ -1,12 +1,11 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Paths;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** How far this gateway has got with one group. The hub writes it, and any thread may read it. */
@@ -16,20 +15,16 @@ public final class GroupProgress {
 
     private static final int ANSWERS_KEPT = 64;
 
-    /** An ordinary failover is over by then, so until then requests wait rather than fail. */
-    static final long UNREACHABLE_MICROS = Micros.ofSeconds(2);
-
     private static final int BUSY_FEEDS = 16;
     private static final long BUSY_GAP_MICROS = 8_000;
 
     private final int group;
+    private final Paths.Group health;
     private final List<Alarm> alarms = new CopyOnWriteArrayList<>();
     private final AtomicLong wanted = new AtomicLong();
-    private final AtomicInteger silentTicks = new AtomicInteger();
     final AtomicBoolean roundRequested = new AtomicBoolean();
     private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
-    private volatile boolean blamed;
     private volatile boolean feedStalled;
     private long highestHeardRound;
     private long fedAtMicros;
@@ -40,7 +35,8 @@ public final class GroupProgress {
 
     private record RoundAnswer(long round, long time) {}
 
-    GroupProgress(int group) {
+    GroupProgress(int group, Paths.Group health) {
+        this.health = health;
         this.group = group;
     }
 
@@ -74,17 +70,9 @@ public final class GroupProgress {
         return time;
     }
 
-    /**
-     * Tells for how long the group has answered nothing. This counts the hub's ticks and not the clock, so that a
-     * gateway that was itself paused does not blame the group.
-     */
-    public long silenceMicros() {
-        return silentTicks.get() * Hub.TICK_MICROS;
-    }
-
     /** Tells whether what needs the group is refused, rather than kept waiting. */
     public boolean isUnreachable() {
-        return blamed && silenceMicros() > UNREACHABLE_MICROS;
+        return health.isUnreachable();
     }
 
     /** Tells whether the gateway has lost its place in the feed, so that its copies of the group's shares stand still. */
@@ -102,15 +90,8 @@ public final class GroupProgress {
             return false;
         }
         highestHeardRound = round;
-        heard();
+        health.onAnswer();
         return true;
-    }
-
-    /** Notes an answer from the group's leader, which shows that the way is open in both directions. */
-    public void heard() {
-        if (silentTicks.get() != 0) {
-            silentTicks.set(0);
-        }
     }
 
     /**
@@ -158,14 +139,5 @@ public final class GroupProgress {
             System.arraycopy(before, 0, after, 1, after.length - 1);
             answers = after;
         }
-    }
-
-    void tick() {
-        silentTicks.incrementAndGet();
-    }
-
-    /** Gives the group up if it has been silent for too long, unless the fault may yet prove to be this gateway's. */
-    void judge(boolean gatewayIsSuspect) {
-        blamed = silenceMicros() > UNREACHABLE_MICROS && (blamed || !gatewayIsSuspect);
     }
 }

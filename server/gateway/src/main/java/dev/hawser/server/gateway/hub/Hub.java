@@ -1,14 +1,13 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.AskLatest;
@@ -33,13 +32,7 @@ import java.util.function.Consumer;
  * something arrives knows that every higher round began afterwards. The answers also show which groups can be reached.
  */
 public final class Hub {
-    static final long TICK_MICROS = Micros.ofMillis(100);
-
-    /** A process must notice within two seconds that it is behind a gateway that is cut off. */
-    private static final long CUT_OFF_MICROS = Micros.ofMillis(1_500);
-
-    /** With no answer from any group for longer than this, the gateway suspects that it is the one that is cut off. */
-    private static final long SUSPECT_MICROS = Micros.ofMillis(400);
+    static final long TICK_MICROS = Silence.SHIPPED.tickMicros();
 
     /** Each question costs a group a batch, so those that no session uses are asked less often. */
     private static final int UNUSED_GROUP_TICKS = 3;
@@ -48,7 +41,7 @@ public final class Hub {
     private final Loop loop;
     private final Courier courier;
     private final ClusterClock clock;
-    private final Leaders leaders;
+    private final Paths paths;
     private final Roster roster;
     private final Folder folder;
     private final Map<Integer, GroupProgress> progressByGroup = new ConcurrentHashMap<>();
@@ -64,12 +57,12 @@ public final class Hub {
     /** What the hub holds. */
     public record Holdings(int shares, long tailBytes, List<GroupProgress> groupsInUse) {}
 
-    public Hub(GatewaySettings settings, Loop loop, Mesh mesh, ClusterClock clock, Leaders leaders, Roster roster) {
+    public Hub(GatewaySettings settings, Loop loop, ClusterClock clock, Paths paths, Roster roster) {
         this.settings = settings;
         this.loop = loop;
-        this.courier = new Courier(mesh, loop, clock);
+        this.courier = new Courier(paths, loop, clock);
         this.clock = clock;
-        this.leaders = leaders;
+        this.paths = paths;
         this.roster = roster;
         this.folder = new Folder(loop);
     }
@@ -80,7 +73,7 @@ public final class Hub {
         firstRound = loop.random().nextLong(1, 1L << 62);
         round.set(firstRound);
         courier.open(Mailbox.Kind.HUB, 0, ToHub::read, (from, message) -> take(message));
-        leaders.onChange(loop, this::leaderChanged);
+        paths.onNewLeader(loop, this::leaderChanged);
         loop.every(TICK_MICROS, this::tick);
         tick();
     }
@@ -100,7 +93,9 @@ public final class Hub {
 
     public GroupProgress progress(int group) {
         GroupProgress known = progressByGroup.get(group);
-        return known != null ? known : progressByGroup.computeIfAbsent(group, GroupProgress::new);
+        return known != null
+                ? known
+                : progressByGroup.computeIfAbsent(group, number -> new GroupProgress(number, paths.group(number)));
     }
 
     /** Returns the number of the last round that has begun. */
@@ -193,11 +188,11 @@ public final class Hub {
         for (int number = 1; number <= roster.groupCount(); number++) {
             group(number);
         }
-        long leastSilenceMicros = Long.MAX_VALUE;
+        if (paths.tickGroupsAndIsCutOff(groups.keySet())) {
+            inTouch = false;
+        }
         int tailLimitBytes = TailPolicy.limitBytes(settings, countSwollenTails());
         for (FollowedGroup group : groups.values()) {
-            group.progress().tick();
-            leastSilenceMicros = Math.min(leastSilenceMicros, group.progress().silenceMicros());
             group.tick(tailLimitBytes);
             if (group.isInUse() || !inTouch || ticks % UNUSED_GROUP_TICKS == 0) {
                 askLatest(group);
@@ -208,20 +203,6 @@ public final class Hub {
                 .flatMap(group -> group.shares().stream())
                 .mapToLong(HeldShare::baseBytes)
                 .sum();
-        judge(leastSilenceMicros);
-    }
-
-    /**
-     * Decides who is at fault for a silence. A cut does not silence all groups at the same instant, and to give up the
-     * first would refuse commits that the next gateway would take. So once all are silent, none is given up until one
-     * answers, or the processes have been sent elsewhere.
-     */
-    private void judge(long leastSilenceMicros) {
-        if (leastSilenceMicros >= CUT_OFF_MICROS) {
-            inTouch = false;
-        }
-        boolean suspect = leastSilenceMicros > SUSPECT_MICROS && leastSilenceMicros <= GroupProgress.UNREACHABLE_MICROS;
-        groups.values().forEach(group -> group.progress().judge(suspect));
     }
 
     private long countSwollenTails() {
@@ -232,7 +213,7 @@ public final class Hub {
     }
 
     private void askLatest(FollowedGroup group) {
-        leaders.send(courier, group.progress().group(), new AskLatest(round.incrementAndGet()));
+        paths.sendToLeader(courier, group.progress().group(), new AskLatest(round.incrementAndGet()));
     }
 
     private boolean forgetIfUnheld(ShareTap tap) {
@@ -242,7 +223,7 @@ public final class Hub {
     private FollowedGroup group(int number) {
         FollowedGroup group = groups.get(number);
         if (group == null) {
-            Consumer<ToGroup> leader = message -> leaders.send(courier, number, message);
+            Consumer<ToGroup> leader = message -> paths.sendToLeader(courier, number, message);
             group = new FollowedGroup(settings, loop, progress(number), folder, leader, this::forgetIfUnheld);
             groups.put(number, group);
         }

@@ -10,14 +10,11 @@ import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
 
 /** A lane's way to the groups' leaders, and what is known of whether they can be reached. */
 public final class Routes {
-    private static final long UNANNOUNCED_MICROS = 4 * Leaders.ANNOUNCE_PERIOD_MICROS;
-    private static final long JUST_ANSWERED_MICROS = Micros.ofMillis(100);
-    private static final long UNANSWERED_MICROS = Micros.ofSeconds(1);
 
     /** Clocks differ by far less, and a time beyond this could only come from a broken or hostile process. */
     private static final long CLOCK_SLACK_MICROS = Micros.ofSeconds(3_600);
@@ -26,16 +23,16 @@ public final class Routes {
     private final Loop loop;
     private final Courier courier;
     private final ClusterClock clock;
-    private final Leaders leaders;
+    private final Paths paths;
     private final Hub hub;
     private final Trace trace;
 
-    public Routes(int lane, Loop loop, Courier courier, ClusterClock clock, Leaders leaders, Hub hub, Meters meters) {
+    public Routes(int lane, Loop loop, Courier courier, ClusterClock clock, Paths paths, Hub hub, Meters meters) {
         this.lane = lane;
         this.loop = loop;
         this.courier = courier;
         this.clock = clock;
-        this.leaders = leaders;
+        this.paths = paths;
         this.hub = hub;
         this.trace = new Trace(loop, meters);
     }
@@ -62,7 +59,7 @@ public final class Routes {
     }
 
     public void send(int group, Message message) {
-        leaders.send(courier, group, message);
+        paths.sendToLeader(courier, group, message);
     }
 
     /** Has the quiet ones among the groups close the time, which must be a server's and never a process's. */
@@ -81,17 +78,16 @@ public final class Routes {
 
     /** Tells whether a message to the group would probably go unanswered just now. */
     public boolean seemsLeaderless(int group) {
-        Leaders.Leader leader = leaders.of(group);
-        long silenceMicros = hub.progress(group).silenceMicros();
-        if (leader == null || silenceMicros > UNANSWERED_MICROS) {
-            return true;
-        }
-        // After a partition, a leader's answers can come before its next announcement, and show just as much.
-        return silenceMicros > JUST_ANSWERED_MICROS && loop.nowMicros() - leader.heardAtMicros() > UNANNOUNCED_MICROS;
+        return paths.group(group).seemsLeaderless();
     }
 
     public boolean isUnreachable(int group) {
-        return hub.progress(group).isUnreachable();
+        return paths.group(group).isUnreachable();
+    }
+
+    /** See {@link Paths.Group#onAnswer}. */
+    public void onAnswerFrom(int group) {
+        paths.group(group).onAnswer();
     }
 
     /** Tells whether a time that a process gives cannot have come from this cluster. */

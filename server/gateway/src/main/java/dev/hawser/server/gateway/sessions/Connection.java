@@ -4,7 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Link;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -29,11 +29,6 @@ final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
-
-    /** A live process probes far more often. A dead one must not keep others waiting for all of a long lease. */
-    private static final long TURN_SILENCE_MICROS = Micros.ofMillis(1_500);
-
-    private static final long HELLO_PATIENCE_MICROS = Micros.ofSeconds(5);
 
     private final long number;
     private final String address;
@@ -206,7 +201,9 @@ final class Connection implements Link.Listener {
         silenceMicros = (throttle.isResting() ? 0 : silenceMicros) + tickMicros;
         throttle.tick(tickMicros);
         if (silenceMicros
-                > (session == null ? HELLO_PATIENCE_MICROS : services.settings().silenceMicros())) {
+                > (session == null
+                        ? Silence.SHIPPED.greetingMicros()
+                        : services.settings().silenceMicros())) {
             services.counts().sessionsDropped++;
             dismiss(new Problem(Code.TRY_ELSEWHERE, "the session has been silent for too long"));
         } else if (session != null) {
@@ -220,8 +217,9 @@ final class Connection implements Link.Listener {
         }
     }
 
+    /** A live process probes far more often. A dead one must not keep others waiting for all of a long lease. */
     boolean isSilent() {
-        return silenceMicros > TURN_SILENCE_MICROS;
+        return silenceMicros > Silence.SHIPPED.downMicros();
     }
 
     private void tellOfGateways() {

@@ -6,7 +6,6 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.GatewaySettings;
@@ -25,7 +24,7 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToLane;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,7 +42,7 @@ public final class Lane {
 
     private final Loop loop;
     private final Courier courier;
-    private final Leaders leaders;
+    private final Paths paths;
     private final Services services;
     private final Map<Long, Connection> connections = new LinkedHashMap<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -53,9 +52,8 @@ public final class Lane {
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
     public record Shared(
             GatewaySettings settings,
-            Mesh mesh,
             ClusterClock clock,
-            Leaders leaders,
+            Paths paths,
             Catalog catalog,
             Authenticator authenticator,
             Meters meters,
@@ -69,10 +67,10 @@ public final class Lane {
     /** Makes a lane. This alone may be done on any thread. */
     public Lane(int number, Loop loop, Shared shared) {
         this.loop = loop;
-        this.leaders = shared.leaders;
+        this.paths = shared.paths;
         this.sessionNumbers = shared.sessionNumbers;
-        this.courier = new Courier(shared.mesh, loop, shared.clock);
-        var routes = new Routes(number, loop, courier, shared.clock, leaders, shared.hub, shared.meters);
+        this.courier = new Courier(shared.paths, loop, shared.clock);
+        var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
         var turns = new Turns(routes, counts, shared.memory);
         this.services = new Services(
@@ -99,7 +97,7 @@ public final class Lane {
 
     public void start() {
         courier.open(Mailbox.Kind.LANE, services.routes().lane(), ToLane::read, this::take);
-        leaders.onChange(loop, group -> {
+        paths.onNewLeader(loop, group -> {
             services.turns().leaderChanged(group);
             services.commits().leaderChanged(group);
             services.resolver().leaderChanged(group);

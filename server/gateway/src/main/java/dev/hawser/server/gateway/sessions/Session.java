@@ -2,7 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that has been welcomed. It hands each of its messages to the part of the lane that deals with it. */
 final class Session implements Caller {
-    private static final long LATE_PROBE_MICROS = Micros.ofMillis(375);
-
     private final Services services;
     private final Outlet outlet;
     private final String address;
@@ -135,7 +133,9 @@ final class Session implements Caller {
 
     /** Probes queue behind an upload that is large for its link. The process must learn that it is heard all the same. */
     void pulseIfProbesAreHeldUp(boolean justHeard) {
-        if (justHeard && !shortcut && services.routes().loop().nowMicros() - pulsedAtMicros > LATE_PROBE_MICROS) {
+        if (justHeard
+                && !shortcut
+                && services.routes().loop().nowMicros() - pulsedAtMicros > Silence.SHIPPED.lateProbeMicros()) {
             pulse(0);
         }
     }

@@ -1,7 +1,7 @@
 package dev.hawser.server.host.mesh;
 
 import dev.hawser.kernel.bytes.MalformedException;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Failures;
 import dev.hawser.net.channel.Tagged;
@@ -22,7 +22,6 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     static final int IDLE_SECONDS = 120;
 
     private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
-    private static final long ANSWER_MICROS = Micros.ofMillis(100);
     private static final Tagged ALIVE = new Tagged(Tags.ALIVE, new byte[0]);
 
     private final NettyMesh mesh;
@@ -100,7 +99,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     public void channelReadComplete(ChannelHandlerContext context) {
         if (!answerDue) {
             answerDue = true;
-            loop.schedule(ANSWER_MICROS, () -> {
+            loop.schedule(Silence.SHIPPED.tickMicros(), () -> {
                 answerDue = false;
                 redirectedLately.clear();
                 reply(context.channel(), ALIVE);

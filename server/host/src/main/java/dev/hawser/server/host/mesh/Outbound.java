@@ -1,6 +1,7 @@
 package dev.hawser.server.host.mesh;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Failures;
 import dev.hawser.net.channel.Framing;
@@ -29,11 +30,7 @@ final class Outbound {
     /** Shorter than the receiver's, so that nothing is sent to a connection that the receiver is closing. */
     private static final int IDLE_SECONDS = Inbound.IDLE_SECONDS / 2;
 
-    private static final long TICK_MICROS = Micros.ofMillis(100);
-    private static final int SILENT_TICKS = 10;
-
-    /** A socket that has just connected shows that the network works, so the receiver is only busy. */
-    private static final int SILENT_TICKS_BEFORE_GREETING = 50;
+    private static final Silence SILENCE = Silence.SHIPPED;
 
     private static final long RETRY_MICROS = Micros.ofMillis(100);
     private static final long RETRY_AFTER_REFUSAL_MICROS = Micros.ofSeconds(1);
@@ -110,7 +107,7 @@ final class Outbound {
         private boolean ended;
         private boolean ticking;
         private boolean awaitingAnswer;
-        private int silentTicks;
+        private long silenceMicros;
 
         void open(String address) {
             mesh.dial(loop, address, greeting, new IdleStateHandler(IDLE_SECONDS, 0, 0), this)
@@ -137,7 +134,7 @@ final class Outbound {
             awaitingAnswer = true;
             if (!ticking) {
                 ticking = true;
-                loop.schedule(TICK_MICROS, this::tick);
+                loop.schedule(SILENCE.tickMicros(), this::tick);
             }
         }
 
@@ -146,7 +143,8 @@ final class Outbound {
             if (ended || !awaitingAnswer) {
                 return;
             }
-            if (++silentTicks < (answer == null ? SILENT_TICKS_BEFORE_GREETING : SILENT_TICKS)) {
+            silenceMicros += SILENCE.tickMicros();
+            if (silenceMicros < (answer == null ? SILENCE.greetingMicros() : SILENCE.redialMicros())) {
                 expectAnswer();
             } else {
                 fail("it does not answer", false);
@@ -160,7 +158,7 @@ final class Outbound {
             }
             // While the socket is full nothing is flushed, so nothing else would renew the expectation.
             awaitingAnswer = !context.channel().isWritable();
-            silentTicks = 0;
+            silenceMicros = 0;
             Tagged message = (Tagged) read;
             if (message.tag() == Tags.TWIN && mesh.isServer(context.channel())) {
                 onTwin(new String(message.message(), StandardCharsets.UTF_8));

@@ -1,7 +1,7 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.replication.Replica;
-import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.Command;
@@ -56,7 +56,7 @@ final class Forgetting {
         long settled = state.settled();
         int groups = Math.max(context.roster().groupCount(), state.highestPartner());
         for (int group = 1; group <= groups; group++) {
-            Leaders.Leader leader = context.leaders().of(group);
+            Paths.Leader leader = context.paths().leaderOf(group);
             settled = Math.min(settled, leader == null ? 0 : leader.settled());
         }
         return settled;

@@ -3,11 +3,11 @@ package dev.hawser.server.store.leader;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClosedTimes;
-import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
@@ -86,10 +86,10 @@ public final class Leader {
 
     public void start() {
         Loop loop = context.loop();
-        onStop.add(loop.every(Leaders.ANNOUNCE_PERIOD_MICROS, this::keepHouse)::cancel);
+        onStop.add(loop.every(Silence.SHIPPED.tickMicros(), this::keepHouse)::cancel);
         onStop.add(loop.every(exchange.chasePeriodMicros(), exchange::chase)::cancel);
         onStop.add(loop.every(HOT_HALF_LIFE_MICROS, hotObjects::halve)::cancel);
-        onStop.add(context.leaders().onChange(loop, group -> {
+        onStop.add(context.paths().onNewLeader(loop, group -> {
             if (!stopped) {
                 exchange.onNewLeaderOf(group);
             }
@@ -160,7 +160,7 @@ public final class Leader {
         latestTimes.onApplied();
         recheck();
         // Forgetting a little with every few batches avoids one long stall.
-        if (context.nowMicros() - forgotAtMicros >= Leaders.ANNOUNCE_PERIOD_MICROS && batcher.isBusy()) {
+        if (context.nowMicros() - forgotAtMicros >= Silence.SHIPPED.tickMicros() && batcher.isBusy()) {
             forget();
         }
     }

@@ -1,0 +1,338 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this server has heard of the other servers and of each group's leader, and what it concludes from their {@link Silence}. It is
+ * only ever advice: a wrong conclusion costs time.
+ *
+ * <p>It is also the mesh that all but Raft's messages and heartbeats take, because it goes round a broken path by way of a third server.
+ * So a gateway reaches every leader that any of its neighbours does, and a group that it still cannot reach is very likely without a
+ * majority. Raft needs no such help, since a group elects a leader that has a majority. See {@code journal/silence.md}.
+ *
+ * <p>Any thread may ask and send. The control loop brings the news of servers and leaders, and the hub counts the groups' silence.
+ */
+public final class Paths implements Mesh {
+    private static final Silence SILENCE = Silence.SHIPPED;
+    /** How long a server must have been up before work moves to it, so that one that keeps failing attracts none. */
+    private static final long STEADY_MICROS = Micros.ofSeconds(5);
+    /** How long a replica must have kept up before it is handed a lead that is in good hands. */
+    private static final long PROVEN_MICROS = Micros.ofSeconds(2);
+
+    private final Mesh direct;
+    private final LongSupplier monotonicMicros;
+    private final long startMicros;
+    private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
+    private final List<IntConsumer> leaderListeners = new CopyOnWriteArrayList<>();
+    private volatile Map<Integer, Integer> viaByServer = Map.of();
+
+    /**
+     * A group's leader as last heard from.
+     *
+     * @param settled every attempt that the group prepared with a proposal up to this time is decided there
+     */
+    public record Leader(int server, int term, long settled, long heardAtMicros) {}
+
+    private record Heard(ToServer.Alive heartbeat, long upSinceMicros, Map<Integer, Long> fitSinceMicrosByGroup) {}
+
+    private static final class Peer {
+        final AtomicLong silenceMicros = new AtomicLong();
+        volatile @Nullable Heard heard;
+        ToServer.@Nullable Gaps gaps;
+
+        boolean isUnheard() {
+            return silenceMicros.get() >= SILENCE.bypassMicros();
+        }
+
+        boolean misses(int server) {
+            return gaps != null && gaps.unheard().contains(server);
+        }
+
+        boolean connects(int one, int other) {
+            return !isUnheard()
+                    && gaps != null
+                    && !misses(one)
+                    && !misses(other)
+                    && !gaps.unheardBy().contains(other);
+        }
+    }
+
+    /** The health of one group. Only a gateway asks groups anything, so on other servers none is ever silent. */
+    public final class Group {
+        private final AtomicLong silenceMicros = new AtomicLong();
+        private volatile @Nullable Leader leader;
+        private volatile boolean blamed;
+
+        private Group() {}
+
+        /** Notes an answer from the group's leader, which shows that the way is open in both directions. */
+        public void onAnswer() {
+            if (silenceMicros.get() != 0) {
+                silenceMicros.set(0);
+            }
+        }
+
+        /** Tells whether a message to the group would probably go unanswered just now. */
+        public boolean seemsLeaderless() {
+            Leader known = leader;
+            long micros = silenceMicros.get();
+            if (known == null || micros > SILENCE.redialMicros()) {
+                return true;
+            }
+            // After a partition, a leader's answers can come before its next announcement, and show just as much.
+            return micros > SILENCE.tickMicros()
+                    && monotonicMicros.getAsLong() - known.heardAtMicros() > SILENCE.suspectMicros();
+        }
+
+        /** Tells whether what needs the group is refused, rather than kept waiting. */
+        public boolean isUnreachable() {
+            return blamed && silenceMicros.get() > SILENCE.unreachableMicros();
+        }
+    }
+
+    public Paths(Mesh direct, LongSupplier monotonicMicros) {
+        this.direct = direct;
+        this.monotonicMicros = monotonicMicros;
+        startMicros = monotonicMicros.getAsLong();
+    }
+
+    // Groups.
+
+    public Group group(int number) {
+        Group known = groups.get(number);
+        return known != null ? known : groups.computeIfAbsent(number, unused -> new Group());
+    }
+
+    public @Nullable Leader leaderOf(int group) {
+        Group known = groups.get(group);
+        return known == null ? null : known.leader;
+    }
+
+    /** Sends the message to the group's leader, or drops it if none is known. */
+    public void sendToLeader(Courier courier, int group, Message message) {
+        Leader leader = leaderOf(group);
+        if (leader != null) {
+            courier.send(new Mailbox(leader.server(), Mailbox.Kind.GROUP, group), message);
+        }
+    }
+
+    /** Takes a leader's announcement. Once a leader has fallen silent any other is believed, whatever its term. */
+    public void onLeading(int group, int server, int term, long settled) {
+        long now = monotonicMicros.getAsLong();
+        Leader known = leaderOf(group);
+        if (known != null && term < known.term() && now - known.heardAtMicros() < SILENCE.redialMicros()) {
+            return;
+        }
+        group(group).leader = new Leader(server, term, settled, now);
+        if (known == null || known.term() != term || known.server() != server) {
+            leaderListeners.forEach(listener -> listener.accept(group));
+        }
+    }
+
+    /** Tells the listener, on its loop, of each group that gets a new leader. Running the result stops that. */
+    public Runnable onNewLeader(Loop loop, IntConsumer listener) {
+        IntConsumer onItsLoop = group -> loop.execute(() -> listener.accept(group));
+        leaderListeners.add(onItsLoop);
+        return () -> leaderListeners.remove(onItsLoop);
+    }
+
+    /**
+     * Counts a tick of silence for the groups that the hub keeps asking, and tells whether this server is cut off from them all.
+     *
+     * <p>A cut does not silence all groups at the same instant, and to give up the first would refuse commits that the next gateway
+     * would take. So once all are silent, none is given up until one answers, or the processes have been sent elsewhere.
+     */
+    public boolean tickGroupsAndIsCutOff(Set<Integer> asked) {
+        long leastMicros = Long.MAX_VALUE;
+        for (int number : asked) {
+            leastMicros = Math.min(leastMicros, group(number).silenceMicros.addAndGet(SILENCE.tickMicros()));
+        }
+        boolean selfIsSuspect = leastMicros > SILENCE.suspectMicros() && leastMicros <= SILENCE.unreachableMicros();
+        for (int number : asked) {
+            Group group = group(number);
+            group.blamed = group.silenceMicros.get() > SILENCE.unreachableMicros() && (group.blamed || !selfIsSuspect);
+        }
+        return leastMicros >= SILENCE.downMicros();
+    }
+
+    // Servers.
+
+    public boolean isUp(int server) {
+        return ifUp(server) != null;
+    }
+
+    public boolean takesReplicas(int server) {
+        Heard heard = ifUp(server);
+        return heard != null && heard.heartbeat().takesReplicas();
+    }
+
+    /** Tells whether the server can hold replicas, and has been up for a while. */
+    public boolean isSteady(int server) {
+        Heard heard = ifUp(server);
+        return heard != null
+                && heard.heartbeat().takesReplicas()
+                && monotonicMicros.getAsLong() - heard.upSinceMicros() >= STEADY_MICROS;
+    }
+
+    public boolean isFitToLead(int server, int group) {
+        Heard heard = ifUp(server);
+        return heard != null && heard.heartbeat().fitToLead().contains(group);
+    }
+
+    /** Tells whether the server is steady, and has been fit to lead the group for a while. */
+    public boolean isProvenFor(int server, int group) {
+        Heard heard = ifUp(server);
+        Long fitSinceMicros =
+                heard == null ? null : heard.fitSinceMicrosByGroup().get(group);
+        return fitSinceMicros != null
+                && monotonicMicros.getAsLong() - fitSinceMicros >= PROVEN_MICROS
+                && isSteady(server);
+    }
+
+    /** Returns the load of each gateway, of those that are up and ready for more. */
+    public Map<Integer, Integer> loadsByGateway() {
+        Map<Integer, Integer> loads = new TreeMap<>();
+        for (int server : peers.keySet()) {
+            Heard heard = ifUp(server);
+            if (heard != null && heard.heartbeat().takesProcesses()) {
+                loads.put(server, heard.heartbeat().load());
+            }
+        }
+        return loads;
+    }
+
+    /** Tells whether any server that is up has no room in its heap for more data. */
+    public boolean isAnyFull() {
+        return peers.keySet().stream()
+                .map(this::ifUp)
+                .anyMatch(heard -> heard != null && heard.heartbeat().full());
+    }
+
+    /** Returns the number of the server's present run, or 0 if it is down. */
+    public long runOf(int server) {
+        Heard heard = ifUp(server);
+        return heard == null ? 0 : heard.heartbeat().run();
+    }
+
+    /** Takes a heartbeat, which may be this server's own. */
+    public void onHeartbeat(int server, ToServer.Alive heartbeat) {
+        long now = monotonicMicros.getAsLong();
+        Peer peer = peer(server);
+        Heard before = ifUp(server);
+        long upSince = now;
+        if (before != null && before.heartbeat().run() == heartbeat.run()) {
+            upSince = before.upSinceMicros();
+        } else if (peer.heard == null && now - startMicros < STEADY_MICROS) {
+            // Nothing speaks against it, and the leaders of a cluster that has just started should spread at once.
+            upSince = now - STEADY_MICROS;
+        }
+        Map<Integer, Long> fitBefore = before == null ? Map.of() : before.fitSinceMicrosByGroup();
+        long newlyFitSince = now - startMicros < STEADY_MICROS ? upSince : now;
+        Map<Integer, Long> fitSince = new HashMap<>();
+        heartbeat.fitToLead().forEach(group -> fitSince.put(group, fitBefore.getOrDefault(group, newlyFitSince)));
+        peer.heard = new Heard(heartbeat, upSince, fitSince);
+        peer.silenceMicros.set(0);
+    }
+
+    /** Takes what goes with a heartbeat: whom its sender misses. */
+    public void onGaps(int from, ToServer.Gaps gaps) {
+        Peer peer = peers.get(from);
+        if (peer != null) {
+            peer.gaps = gaps;
+        }
+    }
+
+    /** Counts a heartbeat's period of silence, chooses the way to each of the other servers anew, and returns what to tell them. */
+    public ToServer.Gaps tickServers(Set<Integer> others) {
+        others.forEach(this::peer);
+        peers.values().forEach(peer -> peer.silenceMicros.addAndGet(SILENCE.heartbeatMicros()));
+
+        Map<Integer, Integer> ways = new HashMap<>();
+        // One that is not heard cannot say whether it hears, so that way is not trusted either.
+        for (int server : those(others, peer -> peer.isUnheard() || peer.misses(self()))) {
+            List<Integer> neighbours = those(others, peer -> peer.connects(self(), server));
+            if (!neighbours.isEmpty()) {
+                ways.put(server, neighbours.get(Math.floorMod(self() + server, neighbours.size())));
+            }
+        }
+        viaByServer = ways;
+        return new ToServer.Gaps(those(others, Peer::isUnheard), those(others, peer -> peer.misses(self())));
+    }
+
+    private Peer peer(int server) {
+        return peers.computeIfAbsent(server, unused -> new Peer());
+    }
+
+    private @Nullable Heard ifUp(int server) {
+        Peer peer = peers.get(server);
+        return peer != null && peer.silenceMicros.get() < SILENCE.downMicros() ? peer.heard : null;
+    }
+
+    private List<Integer> those(Set<Integer> servers, Predicate<Peer> test) {
+        return servers.stream()
+                .filter(server -> test.test(peer(server)))
+                .sorted()
+                .toList();
+    }
+
+    // The mesh. While nobody is missed, a message costs one look at an empty map.
+
+    @Override
+    public void send(Mailbox to, byte[] message) {
+        Map<Integer, Integer> ways = viaByServer;
+        Integer via = ways.isEmpty() ? null : ways.get(to.server());
+        if (via == null) {
+            direct.send(to, message);
+            return;
+        }
+        // The parcel inside has the time, and the outer one needs none.
+        var out = new ByteWriter(4 * Long.BYTES + message.length).writeLong(0);
+        new ToServer.Forward(to, Slice.of(message)).write(out);
+        direct.send(Mailbox.ofServer(via), out.toArray());
+    }
+
+    /** Passes a parcel on directly, so none goes round in circles. */
+    public void onForward(int from, ToServer.Forward forward) {
+        Slice parcel = forward.parcel();
+        var out = new ByteWriter(Long.BYTES + parcel.length()).writeLong(-from);
+        direct.send(
+                forward.to(),
+                out.writeRaw(parcel.array(), parcel.offset(), parcel.length()).toArray());
+    }
+
+    @Override
+    public int self() {
+        return direct.self();
+    }
+
+    @Override
+    public void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver) {
+        direct.open(kind, number, loop, receiver);
+    }
+
+    @Override
+    public void close(Mailbox.Kind kind, int number) {
+        direct.close(kind, number);
+    }
+}
