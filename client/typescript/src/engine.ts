@@ -3,15 +3,19 @@ import { Requests } from './connection/requests.js';
 import type { SocketOpener } from './connection/socket.js';
 import type { Tokens } from './connection/tokens.js';
 import { errorFor, refusalFor } from './errors.js';
+import type { ShortcutAnswer } from './shortcut/shortcut.js';
+import { type ShortcutListener, type ShortcutPolicy, Shortcuts } from './shortcut/shortcuts.js';
 import { Calls } from './transaction/calls.js';
 import { Ids } from './transaction/ids.js';
+import { Intake } from './view/intake.js';
 import { Openings } from './view/openings.js';
 import { Views } from './view/views.js';
 import { Listeners } from './watch/listeners.js';
+import type { TransactionId } from './wire/id.js';
 import type { Incoming, ToProcess } from './wire/to-process.js';
 
 /** Puts the parts of a client together, and passes on to each what concerns it. */
-export class Engine implements ConnectionListener {
+export class Engine implements ConnectionListener, ShortcutListener {
   readonly views = new Views();
   readonly ids = new Ids();
   readonly viewListeners = new Listeners();
@@ -21,14 +25,23 @@ export class Engine implements ConnectionListener {
   readonly openings: Openings;
   readonly calls: Calls;
 
+  readonly #intake: Intake;
+  readonly #shortcuts: Shortcuts;
   #resumedShares: number[] = [];
   #endConnecting: ((failure?: Error) => void) | undefined;
 
-  constructor(urls: readonly string[], openSocket: SocketOpener, tokens: Tokens) {
+  constructor(urls: readonly string[], openSocket: SocketOpener, tokens: Tokens, shortcutPolicy: ShortcutPolicy) {
     this.connection = new Connection(urls, openSocket, tokens, this);
     this.requests = new Requests(this.connection);
-    this.openings = new Openings(this.connection, this.requests, this.views);
-    this.calls = new Calls(this.connection, this.requests, this.views, this.ids);
+    this.openings = new Openings(this.connection, this.requests, this.views, () => this.#intake.tellMainSession());
+    this.#intake = new Intake(
+      this.views,
+      this.connection,
+      () => this.openings.isAsking,
+      () => this.#onView(),
+    );
+    this.#shortcuts = new Shortcuts(shortcutPolicy, urls, openSocket, tokens, this.connection, this.#intake, this);
+    this.calls = new Calls(this.connection, this.#shortcuts, this.requests, this.views, this.ids);
   }
 
   /** Resolves at the first welcome. */
@@ -67,12 +80,19 @@ export class Engine implements ConnectionListener {
         return this.openings.onDownloading();
       case 'framePart':
         this.openings.onDownloading();
-        return this.views.onFramePart(message);
+        return this.#intake.onMainPart(message);
       case 'frameEnd':
         this.openings.onDownloadOver();
-        this.views.onFrameEnd(message.view, this.connection.probes.sentAt(message.probe));
-        this.ids.onLoggedTime(message.view);
-        return this.#onView();
+        return this.#intake.onMainFrameEnd(message);
+      case 'opened':
+        this.#intake.onOpened();
+        return this.requests.onReply(message);
+      case 'groups':
+        return this.#shortcuts.onGroups(message, this.views.sessionShares().values());
+      case 'hotKey':
+        return this.#shortcuts.onHint(message);
+      case 'excerpt':
+        return this.#shortcuts.onExcerpt(message);
       case 'committed':
       case 'denied':
       case 'refused':
@@ -86,23 +106,31 @@ export class Engine implements ConnectionListener {
       case 'pulse':
       case 'gateways':
       case 'fallbacks':
-      case 'hotKey':
       case 'askReceipt':
       case 'turnIsNext':
-      case 'groups':
-      case 'excerpt':
         return;
       default:
         return this.requests.onReply(message);
     }
   }
 
+  onShortcutAnswer(answer: ShortcutAnswer): void {
+    if (answer.kind === 'refused') this.calls.onRefusedByShortcut(answer);
+    else this.onMessage(answer);
+  }
+
+  onErrandLost(id: TransactionId): void {
+    this.calls.onErrandLost(id);
+  }
+
   onSessionLost(): void {
     this.openings.onDownloadOver();
-    this.views.dropStaged();
+    this.#shortcuts.closeAll();
+    this.#intake.onSessionLost();
   }
 
   onTick(): void {
+    if (this.connection.state === 'closed') this.#shortcuts.closeAll();
     this.requests.onTick();
     this.openings.advance();
     this.calls.onTick();
@@ -128,6 +156,8 @@ export class Engine implements ConnectionListener {
   }
 
   #onView(): void {
+    this.ids.onLoggedTime(this.views.receivedTime);
+    this.#shortcuts.onView();
     this.calls.onView();
     this.openings.advance();
     this.viewListeners.notify();

@@ -5,6 +5,7 @@ import { Engine } from './engine.js';
 import { AbortedError, CommittedNotInViewError, OutcomeUnknownError, RefusedError } from './errors.js';
 import type { Outcome, Resolution } from './outcomes.js';
 import { Share } from './share.js';
+import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
 import type { TransactionOptions } from './transaction/calls.js';
 import { requireOutsideBody, type Transaction } from './transaction/draft.js';
 import type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
@@ -21,6 +22,8 @@ export interface ConnectOptions {
   readonly deadlineMs?: number;
   /** Opens a WebSocket in your own way, such as with a private certificate authority in Node. */
   readonly openSocket?: SocketOpener;
+  /** Where a second connection may go, for a hot object. The default is `toAnyGateway` in Node, and `toGivenGateways` in a browser. */
+  readonly shortcuts?: ShortcutPolicy;
 }
 
 /** A connection to a cluster, with a live copy of each open share. One serves a whole page or process. */
@@ -43,7 +46,8 @@ export class Hawser {
     if (urls.length === 0) throw new TypeError('Give the address of at least one gateway.');
     const tokens = new Tokens(options.token ?? '');
     await tokens.fetch();
-    const engine = new Engine(urls, options.openSocket ?? (await defaultOpener()), tokens);
+    const openSocket = options.openSocket ?? (await defaultOpener());
+    const engine = new Engine(urls, openSocket, tokens, options.shortcuts ?? defaultShortcutPolicy());
     const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
     await engine.connect(deadlineMs);
     return new Hawser(engine, deadlineMs);

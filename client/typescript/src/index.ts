@@ -7,6 +7,7 @@ export type { SharedQueue } from './collections/queue.js';
 export type { SharedSet } from './collections/set.js';
 export type { ConnectionState } from './connection/connection.js';
 export type { Socket, SocketOpener } from './connection/socket.js';
+export type { ShortcutPolicy } from './shortcut/shortcuts.js';
 export type { TokenSource } from './connection/tokens.js';
 export {
   AbortedError,

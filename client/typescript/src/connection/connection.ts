@@ -120,6 +120,26 @@ export class Connection {
     this.listener.onTick();
   }
 
+  /** The cluster of the last welcome, or 0. */
+  get cluster(): bigint {
+    return this.#cluster;
+  }
+
+  /** The address of the session, if there is one. */
+  get url(): string | undefined {
+    return this.#session?.url;
+  }
+
+  /** Gives up the session, for one that starts from what the process holds now. */
+  reconnect(why: string): void {
+    if (this.#session) this.#fail(why);
+  }
+
+  /** Hears that a shortcut has answered a probe. The process is then not cut off, so a stalled session has its full time to be replaced. */
+  onAnsweredElsewhere(): void {
+    if (this.isUp) this.#silentTicks = 0;
+  }
+
   get #failedPasses(): number {
     return Math.floor(this.#failedSessions / this.urls.length);
   }

@@ -18,6 +18,11 @@ export class Reader {
     return this.#at < this.#bytes.length;
   }
 
+  /** How many bytes have been read. */
+  get position(): number {
+    return this.#at;
+  }
+
   byte(): number {
     const byte = this.#bytes[this.#at++];
     if (byte === undefined) throw new MalformedError('the bytes end early');

@@ -2,9 +2,10 @@ import { refusalFor } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Aborted, type AbortReason, type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
 import { Attempts } from '../safety/attempts.js';
+import type { ShareKey } from '../shortcut/hot-keys.js';
 import { TUNING } from '../tuning.js';
 import { describeKey } from '../values/collection-keys.js';
-import type { Attempt, Part } from '../wire/attempt.js';
+import type { Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Denial, Incoming } from '../wire/to-process.js';
 import type { Pass, Standing } from './admission.js';
@@ -57,7 +58,7 @@ export class Call<T> {
     this.waiter = new Waiter(deadlineMs);
     const marginMs = Math.min(deadlineMs / 10, TUNING.lastSendMarginMs);
     this.#lastSendAtMs = performance.now() + deadlineMs - marginMs;
-    this.#turn = new Turn(calls.connection, id, label, this.#lastSendAtMs - marginMs, calls.admission.viewStandsStill);
+    this.#turn = new Turn(calls, id, label, this.#lastSendAtMs - marginMs);
   }
 
   async outcome(mustAdopt: boolean, token: number): Promise<Outcome<T>> {
@@ -76,7 +77,8 @@ export class Call<T> {
           outcome = await this.#awaitRoom(() => (connection.takesCommits ? undefined : connection.refusal()));
       }
       while (!outcome) outcome = await this.#runOnce();
-      if (this.#queuePlace) this.calls.places.onEnded(this.#queuePlace, outcome, this.#turn.wasEverGranted);
+      const place = this.#queuePlace && { ...this.#queuePlace, rank: this.#queuePlace.rank || this.#turn.rankSoFar };
+      if (place) this.calls.places.onEnded(place, outcome, this.#turn.wasEverGranted);
       this.#attempts.onReported(outcome.status);
       return outcome;
     } finally {
@@ -110,9 +112,14 @@ export class Call<T> {
     this.waiter.check();
   }
 
-  onWelcome(): void {
-    this.#delivery?.send();
-    this.#turn.onWelcome();
+  onRefusedByShortcut(refusal: Incoming<'refused'>): void {
+    this.#delivery?.onRefusedByShortcut(refusal);
+  }
+
+  /** Repeats in the main session what it had under way in one that has ended. */
+  resume(): void {
+    this.#delivery?.resend();
+    this.#turn.resume();
     this.waiter.check();
   }
 
@@ -186,8 +193,11 @@ export class Call<T> {
       heardThrough,
       parts,
     };
-    const delivery = new Delivery(calls.connection, this.#attempts, attempt);
-    const unsendable = delivery.oversize() ?? calls.retain(delivery.message.length);
+    const delivery = new Delivery(calls, this.#attempts, attempt);
+    const oversize = delivery.oversize();
+    const hotKey = oversize || this.#queuePlace ? undefined : calls.shortcuts.hotKeyOf(attempt);
+    if (hotKey) return this.#onConflict(draft, delivery, hotKey);
+    const unsendable = oversize ?? calls.retain(delivery.message.length);
     if (unsendable) return unsendable;
 
     this.#delivery = delivery;
@@ -210,7 +220,7 @@ export class Call<T> {
       }
       case 'denied':
         this.#turn.rank ||= answer.rank;
-        return this.#onDenied(draft, attempt, answer.denial);
+        return this.#onDenied(draft, delivery, answer.denial);
       case 'refused':
         return answer.problem.code === 'overloaded'
           ? calls.overloaded(`${answer.problem.text}.`)
@@ -221,11 +231,11 @@ export class Call<T> {
     }
   }
 
-  async #onDenied(draft: Draft, attempt: Attempt, denial: Denial): Step<T> {
+  async #onDenied(draft: Draft, lost: Delivery, denial: Denial): Step<T> {
     const share = draft.nameOf(denial.share);
     switch (denial.reason) {
       case 'guardFailed': {
-        const guards = attempt.parts.find((part) => part.share === denial.share)?.guards ?? [];
+        const guards = lost.attempt.parts.find((part) => part.share === denial.share)?.guards ?? [];
         const isBound = guards.some((guard) => guard.kind === 'between' && guard.key === denial.key);
         return this.#aborted(isBound ? 'outOfBounds' : 'guardFailed', share, denial.key);
       }
@@ -247,32 +257,37 @@ export class Call<T> {
         return this.#awaitSettling(share, denial.key);
       case 'conflict':
       case 'blocked':
-        this.#setback = this.#aborted('conflict', share, denial.key);
-        return this.#awaitTurn(draft, attempt, denial);
+        return this.#onConflict(draft, lost, denial);
       default:
         if (this.#setback.status !== 'aborted') {
           this.#setback = refused('unavailable', 'Its attempts did not reach all their groups in time.');
         }
-        return this.#awaitTurn(draft, attempt, denial);
+        return this.#awaitTurn(draft, lost, denial);
     }
   }
 
+  /** Takes an attempt that has lost to another, or that is not even sent because it would. */
+  #onConflict(draft: Draft, lost: Delivery, lostOn: ShareKey): Step<T> {
+    this.#setback = this.#aborted('conflict', draft.nameOf(lostOn.share), lostOn.key);
+    return this.#awaitTurn(draft, lost, lostOn);
+  }
+
   /** The first loss may mean a wait behind this process's other losers. Any other means asking the leaders. */
-  async #awaitTurn(draft: Draft, lost: Attempt, denial: Denial): Step<T> {
+  async #awaitTurn(draft: Draft, { attempt: lost, message }: Delivery, lostOn: ShareKey): Step<T> {
     const isRefused = () => this.#refusal(draft, lost.parts);
-    if (!this.#ticket && denial.share !== 0) {
-      const ticket = (this.#ticket = this.calls.lines.join(denial.share, denial.key, () => this.waiter.check()));
+    if (!this.#ticket && lostOn.share !== 0) {
+      const ticket = (this.#ticket = this.calls.lines.join(lostOn.share, lostOn.key, () => this.waiter.check()));
       if (!ticket.isFirst) {
         // Its rank would put it ahead of other processes, which wait at the leader while this one has its turn.
         this.#turn.end();
         return this.#wait('aside', () => ticket.isFirst || isRefused());
       }
     }
-    if (!this.#queuePlace && denial.share !== 0) {
-      this.#queuePlace = this.calls.places.take(lost, denial, this.#turn.rank);
+    if (!this.#queuePlace && lostOn.share !== 0) {
+      this.#queuePlace = this.calls.places.take(lost, lostOn, this.#turn.rank);
       this.#turn.rank = this.#queuePlace.rank;
     }
-    this.#turn.ask(lost, denial, this.#longestRunMs);
+    this.#turn.ask(lost, message.length, lostOn, this.#longestRunMs);
     return this.#wait(
       'awaitingTurns',
       () => (this.#turn.state === 'held' && !this.calls.views.isHeldBack) || isRefused(),

@@ -1,6 +1,7 @@
 import type { Connection } from '../connection/connection.js';
 import type { Requests } from '../connection/requests.js';
 import { type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
+import type { Shortcuts } from '../shortcut/shortcuts.js';
 import { TUNING } from '../tuning.js';
 import type { Views } from '../view/views.js';
 import type { TransactionId } from '../wire/id.js';
@@ -45,6 +46,7 @@ export class Calls {
 
   constructor(
     readonly connection: Connection,
+    readonly shortcuts: Shortcuts,
     readonly requests: Requests,
     readonly views: Views,
     private readonly ids: Ids,
@@ -129,8 +131,16 @@ export class Calls {
     this.#byId.get(message.id)?.onMessage(message);
   }
 
+  onRefusedByShortcut(refusal: Incoming<'refused'>): void {
+    this.#byId.get(refusal.id)?.onRefusedByShortcut(refusal);
+  }
+
+  onErrandLost(id: TransactionId): void {
+    this.#byId.get(id)?.resume();
+  }
+
   onWelcome(): void {
-    for (const call of this.#byId.values()) call.onWelcome();
+    for (const call of this.#byId.values()) call.resume();
   }
 
   onView(): void {

@@ -1,4 +1,3 @@
-import type { Connection } from '../connection/connection.js';
 import { MAX_OBJECT_BYTES } from '../kernel/fields.js';
 import { type Refused, refused } from '../outcomes.js';
 import type { Attempts } from '../safety/attempts.js';
@@ -6,6 +5,7 @@ import { describeKey } from '../values/collection-keys.js';
 import type { Attempt } from '../wire/attempt.js';
 import { encode } from '../wire/to-gateway.js';
 import type { Incoming } from '../wire/to-process.js';
+import type { Calls } from './calls.js';
 
 const MAX_ATTEMPT_BYTES = 32 << 20;
 /** A gateway takes 250,000 list items in a packet, and an attempt that is this large travels alone. */
@@ -22,7 +22,7 @@ export class Delivery {
   #isDueAgain = false;
 
   constructor(
-    private readonly connection: Connection,
+    private readonly calls: Calls,
     private readonly attempts: Attempts,
     readonly attempt: Attempt,
   ) {
@@ -50,23 +50,35 @@ export class Delivery {
 
   start(): void {
     this.attempts.open(this.attempt.number, !this.writesNothing);
-    this.send();
+    this.#send();
   }
 
-  send(): void {
-    if (this.answer || !this.connection.isUp) return;
-    this.#isDueAgain = false;
-    this.attempts.beforeSendingCopy();
-    this.connection.send(this.message);
+  /** The first copy may have gone by a shortcut. Later ones go by the main session. */
+  resend(): void {
+    this.calls.shortcuts.endErrand(this.attempt.id);
+    this.#send();
   }
 
   onTick(): void {
-    if (this.#isDueAgain) this.send();
+    if (this.#isDueAgain) this.resend();
   }
 
   onAnswer(answer: Answer): void {
     if (this.answer || !this.attempts.onAnswer(answer.kind, answer.number)) return;
+    this.calls.shortcuts.endErrand(answer.id);
     if (this.attempts.isOutcomeUnknown) this.#isDueAgain = true;
     else this.answer = answer;
+  }
+
+  /** A shortcut's reason for a refusal need not hold at the main gateway. */
+  onRefusedByShortcut({ number }: Incoming<'refused'>): void {
+    if (!this.answer && this.attempts.onAnswer('refused', number)) this.resend();
+  }
+
+  #send(): void {
+    if (this.answer || !this.calls.connection.isUp) return;
+    this.#isDueAgain = false;
+    this.attempts.beforeSendingCopy();
+    this.calls.shortcuts.send(this.attempt.id, this.message);
   }
 }

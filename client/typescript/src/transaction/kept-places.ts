@@ -1,7 +1,7 @@
 import { contains, rangeOf } from '../kernel/keys.js';
 import type { Outcome } from '../outcomes.js';
+import type { ShareKey } from '../shortcut/hot-keys.js';
 import type { Attempt } from '../wire/attempt.js';
-import type { Denial } from '../wire/to-process.js';
 import { claimsOf } from './claims.js';
 
 /** Beyond so many, the place that has been left for longest is lost. */
@@ -23,12 +23,12 @@ export interface QueuePlace {
 export class KeptPlaces {
   readonly #byQueue = new Map<string, QueuePlace>();
 
-  /** Returns the place that was kept for such a loser, or else a new one at its own rank. */
-  take(lost: Attempt, denial: Denial, rank: bigint): QueuePlace {
-    const queue = queueNameOf(lost, denial);
+  /** Returns the place that was kept for such a loser, or else a new one at its own rank, which is 0 if it has none yet. */
+  take(lost: Attempt, lostOn: ShareKey, rank: bigint): QueuePlace {
+    const queue = queueNameOf(lost, lostOn);
     const kept = this.#byQueue.get(queue);
     this.#byQueue.delete(queue);
-    return kept && kept.rank < rank ? kept : { queue, rank, hasWastedTurn: false };
+    return kept && (rank === 0n || kept.rank < rank) ? kept : { queue, rank, hasWastedTurn: false };
   }
 
   /** Keeps the place of a call that has ended, unless it has been served. */
@@ -48,7 +48,7 @@ export class KeptPlaces {
  * The mode keeps readers from using up the places of writers. A range is named by its end, since that of an append starts
  * at each call's own snapshot.
  */
-function queueNameOf(lost: Attempt, { share, key }: Denial): string {
+function queueNameOf(lost: Attempt, { share, key }: ShareKey): string {
   const onKey = claimsOf(lost).filter((claim) => claim.share === share && contains(claim.span, key));
   const main = onKey.find(({ mode }) => mode !== 'read') ?? onKey[0];
   return `${share}:${main?.mode ?? 'read'}:${rangeOf(main?.span ?? key).to}`;

@@ -35,7 +35,13 @@ export class Openings {
     private readonly connection: Connection,
     private readonly requests: Requests,
     private readonly views: Views,
+    private readonly beforeAsking: () => void,
   ) {}
+
+  /** Whether the gateway has been asked for shares, and has not answered. */
+  get isAsking(): boolean {
+    return this.#askedFor.size > 0;
+  }
 
   /** Resolves once all the shares are in the latest snapshot. The time in which frames are arriving does not count. */
   open(names: readonly string[], create: boolean, timeoutMs: number): Promise<void> {
@@ -111,6 +117,7 @@ export class Openings {
   }
 
   #ask(names: string[], opening: Opening): void {
+    this.beforeAsking();
     for (const name of names) this.#askedFor.add(name);
     this.requests.send({ kind: 'open', names, create: opening.create }, (reply) => {
       for (const name of names) this.#askedFor.delete(name);

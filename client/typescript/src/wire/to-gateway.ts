@@ -14,7 +14,7 @@ export type Question =
 
 export type ToGateway =
   | (Question & { request: number })
-  | { kind: 'hello'; cluster: bigint; token: string; view: number; shares: readonly number[] }
+  | { kind: 'hello'; cluster: bigint; token: string; view: number; shares: readonly number[]; isShortcut?: boolean }
   | { kind: 'close'; share: number }
   | { kind: 'submit'; attempt: Attempt }
   | {
@@ -46,7 +46,12 @@ export function encode(message: ToGateway): Uint8Array {
 function write(out: Writer, message: ToGateway): Writer {
   switch (message.kind) {
     case 'hello':
-      out.byte(1).varint(VERSION).i64(message.cluster).string(message.token).varint(message.view);
+      out
+        .byte(message.isShortcut ? 13 : 1)
+        .varint(VERSION)
+        .i64(message.cluster)
+        .string(message.token)
+        .varint(message.view);
       return out.list(message.shares, (to, share) => to.varint(share));
     case 'open':
       out.byte(2).varint(message.request);

@@ -1,0 +1,61 @@
+import type { Key } from '../kernel/keys.js';
+import type { Incoming } from '../wire/to-process.js';
+
+const MAX_KEYS = 64;
+const MEMORY_MS = 60_000;
+
+/** One key of one share. */
+export interface ShareKey {
+  readonly share: number;
+  readonly key: Key;
+}
+
+interface Hint extends ShareKey {
+  /** Where the key's shortcut would go. It is empty if the key needs none. */
+  readonly gateway: string;
+  /** Counts the hints so far. A browser's clock is too coarse to order a hint against a request. */
+  readonly number: number;
+  readonly heardAtMs: number;
+}
+
+const nameOf = ({ share, key }: ShareKey) => `${share}:${key}`;
+
+/** The keys that leaders have lately called hot, and where the shortcut to each would go. */
+export class HotKeys {
+  /** How many hints have come so far. */
+  hintCount = 0;
+
+  /** The oldest hint comes first. */
+  readonly #hints = new Map<string, Hint>();
+
+  get all(): Hint[] {
+    return [...this.#hints.values()];
+  }
+
+  get isEmpty(): boolean {
+    return this.#hints.size === 0;
+  }
+
+  remember(hint: Incoming<'hotKey'>): void {
+    this.#hints.delete(nameOf(hint));
+    this.#hints.set(nameOf(hint), { ...hint, number: ++this.hintCount, heardAtMs: performance.now() });
+    if (this.#hints.size > MAX_KEYS) this.#hints.delete(this.#hints.keys().next().value!);
+  }
+
+  /** Returns undefined if the key is not hot. */
+  gatewayOf(key: ShareKey): string | undefined {
+    return this.#hints.get(nameOf(key))?.gateway;
+  }
+
+  /** Takes what `hintCount` was when a turn on the key was asked for. Had the key still been hot, a hint would have come before the grant. */
+  onGranted(key: ShareKey, hintCountAtAsking: number): void {
+    const hint = this.#hints.get(nameOf(key));
+    if (hint && hint.number <= hintCountAtAsking) this.#hints.delete(nameOf(key));
+  }
+
+  forgetOld(): void {
+    for (const [name, hint] of this.#hints) {
+      if (performance.now() - hint.heardAtMs > MEMORY_MS) this.#hints.delete(name);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+import type { Connection } from '../connection/connection.js';
+import { Session } from '../connection/session.js';
+import type { Socket } from '../connection/socket.js';
+import type { Tokens } from '../connection/tokens.js';
+import { Writer } from '../kernel/writer.js';
+import type { Intake } from '../view/intake.js';
+import type { TransactionId } from '../wire/id.js';
+import { encode, type ToGateway } from '../wire/to-gateway.js';
+import type { Incoming, ToProcess } from '../wire/to-process.js';
+
+export const TICK_MS = 250;
+const IDLE_TICKS_PER_PROBE = 8;
+const WELCOME_PATIENCE_TICKS = 12;
+const IDLE_PATIENCE_TICKS = 6;
+/** The main session is at hand, so an errand does not wait long for a gateway that has fallen silent. */
+const BUSY_PATIENCE_TICKS = 2;
+/** What may be held of an incomplete frame, and of entries that the view has not reached. */
+const MAX_HELD_BYTES = 8 << 20;
+
+export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
+export type ShortcutAnswer = Incoming<'committed' | 'denied' | 'refused' | 'turnGranted' | 'hotKey'>;
+
+/** What all shortcuts of a process work with. */
+export interface Surroundings {
+  readonly connection: Connection;
+  readonly intake: Intake;
+  readonly tokens: Tokens;
+  onAnswer(answer: ShortcutAnswer): void;
+  onFailed(shortcut: Shortcut): void;
+}
+
+/**
+ * A second session, with the gateway on a leader's server, for the process's shares in a hot share's group. It gets only the frames that
+ * its own turns and commits wait for, so it is silent while it has no *errand*: a turn or an attempt that was sent this way and is not over.
+ *
+ * A turn needs a view of all the open shares, and the others come from the main session. So that nobody waits for those, the process
+ * fetches an excerpt of them before it asks for the turn, and again when it hears that its turn is next. The leader stamps its commits
+ * far enough in the past for that excerpt to do. If it does not, the grant waits for a frame, and the leader is told.
+ */
+export class Shortcut {
+  readonly errands = new Set<TransactionId>();
+  /** Whether the gateway has the shares and hears their leader, so that a turn would not wait for it. */
+  isReady = false;
+
+  readonly #session: Session;
+  readonly #awaitingExcerpt = new Map<TransactionId, AskTurn>();
+  /** In order of the views that they need. */
+  readonly #awaitingView = new Map<TransactionId, { grant: Incoming<'turnGranted'>; view: number; cameAtMs: number }>();
+  readonly #frame = new Map<number, Writer>();
+  #frameBytes = 0;
+  #frameEnd = 0;
+  #knownView = 0;
+  #token = '';
+  #probes = 0;
+  #isProbeOut = false;
+  #ticksSinceProbe = 0;
+
+  constructor(
+    readonly gateway: string,
+    readonly shares: readonly number[],
+    socket: Socket,
+    private readonly around: Surroundings,
+  ) {
+    this.#session = new Session(gateway, socket, {
+      hello: () => this.#hello(),
+      onMessage: (message) => this.#onMessage(message),
+      onBroken: () => around.onFailed(this),
+    });
+  }
+
+  ask(request: AskTurn): void {
+    this.errands.add(request.id);
+    this.#awaitingExcerpt.set(request.id, request);
+    if (!this.#fetchOtherShares()) this.onExcerpt();
+  }
+
+  /** Sends the requests that were waiting for the other shares. */
+  onExcerpt(): void {
+    if (this.#awaitingExcerpt.size === 0) return;
+    this.#tellView();
+    for (const request of this.#awaitingExcerpt.values()) this.send(request);
+    this.#awaitingExcerpt.clear();
+  }
+
+  /** Passes on the grants whose view has come. */
+  onView(): void {
+    for (const [id, { grant, view, cameAtMs }] of this.#awaitingView) {
+      if (view > this.around.intake.received) return;
+      this.#awaitingView.delete(id);
+      this.send({ kind: 'waited', id, micros: Math.round(1000 * (performance.now() - cameAtMs)) });
+      this.around.onAnswer(grant);
+    }
+  }
+
+  /** Forgets a transaction's request or grant, since something later is about to be sent for it. */
+  dropWaitsOf(id: TransactionId): void {
+    this.#awaitingExcerpt.delete(id);
+    this.#awaitingView.delete(id);
+  }
+
+  send(message: ToGateway | Uint8Array): void {
+    this.#session.send(message instanceof Uint8Array ? message : encode(message));
+  }
+
+  tick(): void {
+    this.#ticksSinceProbe++;
+    if (!this.#session.isWelcomed || this.#isProbeOut) {
+      if (this.#ticksSinceProbe >= this.#patienceTicks) this.around.onFailed(this);
+      return;
+    }
+    const token = this.around.tokens.current;
+    if (token !== this.#token) this.send({ kind: 'renew', token: (this.#token = token) });
+    if (!this.isReady || this.errands.size > 0 || this.#ticksSinceProbe >= IDLE_TICKS_PER_PROBE) this.#probe();
+  }
+
+  close(): void {
+    this.#session.close();
+  }
+
+  /** A page can be far from its cluster, and is then about as far from the leader as from its gateway. */
+  get #patienceTicks(): number {
+    const distanceTicks = Math.floor((2 * this.around.connection.probes.leastRoundTripMs) / TICK_MS);
+    if (!this.#session.isWelcomed) return WELCOME_PATIENCE_TICKS + distanceTicks;
+    return (this.errands.size > 0 ? BUSY_PATIENCE_TICKS : IDLE_PATIENCE_TICKS) + distanceTicks;
+  }
+
+  #hello(): Uint8Array {
+    const { connection, intake, tokens } = this.around;
+    [this.#token, this.#knownView] = [tokens.current, intake.received];
+    const holdings = { view: this.#knownView, shares: this.shares };
+    return encode({ kind: 'hello', isShortcut: true, cluster: connection.cluster, token: this.#token, ...holdings });
+  }
+
+  #probe(): void {
+    this.#isProbeOut = true;
+    this.#ticksSinceProbe = 0;
+    this.send({ kind: 'probe', number: ++this.#probes });
+  }
+
+  #tellView(): void {
+    const { received } = this.around.intake;
+    if (received > this.#knownView) this.send({ kind: 'have', view: (this.#knownView = received) });
+  }
+
+  /** Asks the main session for an excerpt, and returns false if the process has no shares that would need one. */
+  #fetchOtherShares(): boolean {
+    const { connection, intake } = this.around;
+    const own = new Set(this.shares);
+    if (intake.openShares.every((share) => own.has(share))) return false;
+    connection.send({ kind: 'askExcerpt', view: intake.received });
+    return true;
+  }
+
+  #onMessage(message: ToProcess): void {
+    const { around } = this;
+    if (!this.#session.isWelcomed) {
+      if (message.kind !== 'welcome' || message.cluster !== around.connection.cluster) return around.onFailed(this);
+      this.#session.isWelcomed = true;
+      return this.#probe();
+    }
+    switch (message.kind) {
+      case 'goodbye':
+      case 'closing':
+        return around.onFailed(this);
+      case 'pulse':
+        return this.#onPulse(message);
+      case 'fragment':
+        return this.#hold(message.data.length);
+      case 'framePart':
+        return this.#collect(message);
+      case 'frameEnd':
+        return this.#onFrameEnd(message.view);
+      case 'turnIsNext':
+        // There is just time for both to arrive. The view keeps the grant's frame short.
+        this.#fetchOtherShares();
+        return this.#tellView();
+      case 'turnGranted':
+        if (this.#frameEnd <= around.intake.received) return around.onAnswer(message);
+        this.#awaitingView.delete(message.id);
+        this.#awaitingView.set(message.id, { grant: message, view: this.#frameEnd, cameAtMs: performance.now() });
+        return;
+      case 'committed':
+      case 'denied':
+      case 'refused':
+      case 'hotKey':
+        return around.onAnswer(message);
+    }
+  }
+
+  #onPulse({ unavailable }: Incoming<'pulse'>): void {
+    this.#isProbeOut = false;
+    this.around.connection.onAnsweredElsewhere();
+    this.isReady = unavailable.length === 0;
+    if (!this.isReady && this.errands.size > 0) this.around.onFailed(this);
+  }
+
+  #collect({ share, content, data }: Incoming<'framePart'>): void {
+    // A catch-up means that the gateway's entries do not reach back to the process's view.
+    if (content !== 'entries') return this.around.onFailed(this);
+    this.#frame.set(share, (this.#frame.get(share) ?? new Writer()).raw(data));
+    this.#hold(data.length);
+  }
+
+  #hold(moreBytes: number): void {
+    this.#frameBytes += moreBytes;
+    if (this.#frameBytes + this.around.intake.aheadBytes > MAX_HELD_BYTES) this.around.onFailed(this);
+  }
+
+  /** A frame starts at the end of the last, or at a view that the process has said it has, which is what the intake needs. */
+  #onFrameEnd(view: number): void {
+    const { connection, intake } = this.around;
+    const entriesOf = (share: number) => this.#frame.get(share)?.finish() ?? new Uint8Array();
+    const runs = this.shares.map((share) => ({ share, through: view, entries: entriesOf(share) }));
+    this.#frame.clear();
+    this.#frameBytes = 0;
+    this.#frameEnd = view;
+    this.#knownView = Math.max(this.#knownView, view);
+    intake.onRuns(runs);
+    if (view > intake.received) connection.send({ kind: 'hurry', time: view });
+    // Nobody waits for this process now, so there is time to spare the main session the same entries.
+    else if (this.errands.size === 0) intake.tellMainSession();
+  }
+}

@@ -1,0 +1,199 @@
+import type { Connection } from '../connection/connection.js';
+import { type SocketOpener, urlOf } from '../connection/socket.js';
+import type { Tokens } from '../connection/tokens.js';
+import { contains } from '../kernel/keys.js';
+import type { Intake } from '../view/intake.js';
+import type { Attempt } from '../wire/attempt.js';
+import type { TransactionId } from '../wire/id.js';
+import type { ToGateway } from '../wire/to-gateway.js';
+import type { Incoming } from '../wire/to-process.js';
+import { HotKeys, type ShareKey } from './hot-keys.js';
+import { type AskTurn, Shortcut, type ShortcutAnswer, type Surroundings, TICK_MS } from './shortcut.js';
+
+const MAX_SHORTCUTS = 3;
+/** An address that has failed is left alone for this long, or up to twice as long. */
+const REST_MS = 2000;
+
+/**
+ * Where a process that contends for a hot object may open a second connection, to the server that leads the object's share:
+ *
+ * - `toAnyGateway`: to whichever address that server advertises.
+ * - `toGivenGateways`: only if that is one of the addresses that `connect` was given.
+ * - `never`: nowhere. Nor does it ask for a turn on a hot object before it has lost on it.
+ */
+export type ShortcutPolicy = 'toAnyGateway' | 'toGivenGateways' | 'never';
+
+/** A browser can seldom reach the addresses that a cluster advertises, and it logs every WebSocket that fails. */
+export function defaultShortcutPolicy(): ShortcutPolicy {
+  const { process } = globalThis as { process?: { versions?: { node?: string } } };
+  return process?.versions?.node && typeof document === 'undefined' ? 'toAnyGateway' : 'toGivenGateways';
+}
+
+/** The rest of the client, as its shortcuts see it. */
+export interface ShortcutListener {
+  onShortcutAnswer(answer: ShortcutAnswer): void;
+  /** A transaction's turn or attempt has been lost with a shortcut, and the main session must take it over. */
+  onErrandLost(id: TransactionId): void;
+}
+
+/**
+ * Keeps a `Shortcut` to each server that leads a hot key, and chooses the way for turns and their attempts.
+ *
+ * A shortcut lives no longer than the main session, and is replaced when the process's shares in its group change. It is dialled in
+ * the background, and nothing ever waits for one.
+ */
+export class Shortcuts implements Surroundings {
+  readonly hotKeys = new HotKeys();
+
+  readonly #byGateway = new Map<string, Shortcut>();
+  readonly #restsUntilMs = new Map<string, number>();
+  /** A share never moves between groups. */
+  readonly #groupOf = new Map<number, number>();
+  #ticker: ReturnType<typeof setInterval> | undefined;
+
+  constructor(
+    private readonly policy: ShortcutPolicy,
+    private readonly givenUrls: readonly string[],
+    private readonly openSocket: SocketOpener,
+    readonly tokens: Tokens,
+    readonly connection: Connection,
+    readonly intake: Intake,
+    private readonly listener: ShortcutListener,
+  ) {}
+
+  onHint(hint: Incoming<'hotKey'>): void {
+    if (this.policy === 'never') return;
+    this.hotKeys.remember(hint);
+    this.#ticker ??= setInterval(() => this.#tick(), TICK_MS);
+    this.#dialIfMissing(hint.gateway);
+  }
+
+  /** Takes the groups of some shares that are joining, and forgets those of the shares that have been closed. */
+  onGroups({ shares, groups }: Incoming<'groups'>, sessionShares: Iterable<number>): void {
+    const kept = new Set(sessionShares);
+    for (const share of this.#groupOf.keys()) if (!kept.has(share)) this.#groupOf.delete(share);
+    groups.forEach((group, i) => this.#groupOf.set(shares[i]!, group));
+  }
+
+  /** Returns a hot key that the attempt reads and writes. Without a turn it would almost surely lose there. */
+  hotKeyOf({ parts }: Attempt): ShareKey | undefined {
+    if (this.hotKeys.isEmpty) return undefined;
+    return this.hotKeys.all.find(({ share, key }) => {
+      const part = parts.find((one) => one.share === share);
+      return part?.writes.some((write) => write.key === key) && part.reads.some((span) => contains(span, key));
+    });
+  }
+
+  /** Asks for a turn, by the shortcut of the key that it is mainly about if that is ready, and else by the main session. */
+  ask(request: AskTurn, key: ShareKey | undefined): void {
+    this.endErrand(request.id);
+    const shortcut = key && this.#byGateway.get(this.hotKeys.gatewayOf(key) ?? '');
+    const hasAllClaimed = request.claims.every(({ share }) => shortcut?.shares.includes(share));
+    if (shortcut?.isReady && hasAllClaimed && this.intake.takesEntriesAhead) shortcut.ask(request);
+    else this.connection.send(request);
+  }
+
+  /** Sends a message about a transaction the way that its turn was asked for. */
+  send(id: TransactionId, message: ToGateway | Uint8Array): void {
+    for (const shortcut of this.#byGateway.values()) {
+      if (!shortcut.errands.has(id)) continue;
+      shortcut.dropWaitsOf(id);
+      return shortcut.send(message);
+    }
+    this.connection.send(message);
+  }
+
+  /** Has whatever follows about the transaction go by the main session. */
+  endErrand(id: TransactionId): void {
+    for (const shortcut of this.#byGateway.values()) {
+      shortcut.errands.delete(id);
+      shortcut.dropWaitsOf(id);
+    }
+  }
+
+  /** Hears that the received view may have moved. */
+  onView(): void {
+    for (const shortcut of this.#byGateway.values()) shortcut.onView();
+  }
+
+  onExcerpt({ runs }: Incoming<'excerpt'>): void {
+    this.intake.onRuns(runs);
+    for (const shortcut of this.#byGateway.values()) shortcut.onExcerpt();
+  }
+
+  /** Ends every shortcut, as the main session has ended. Those still wanted are made anew in the next. */
+  closeAll(): void {
+    for (const shortcut of this.#byGateway.values()) shortcut.close();
+    this.#byGateway.clear();
+    if (this.connection.state === 'closed') this.#stopTicking();
+  }
+
+  onAnswer(answer: ShortcutAnswer): void {
+    this.listener.onShortcutAnswer(answer);
+  }
+
+  onFailed(shortcut: Shortcut): void {
+    this.#rest(shortcut.gateway);
+    this.#close(shortcut);
+  }
+
+  #rest(gateway: string): void {
+    this.#restsUntilMs.set(gateway, performance.now() + REST_MS * (1 + Math.random()));
+  }
+
+  #close(shortcut: Shortcut): void {
+    if (this.#byGateway.get(shortcut.gateway) !== shortcut) return;
+    this.#byGateway.delete(shortcut.gateway);
+    shortcut.close();
+    for (const id of shortcut.errands) this.listener.onErrandLost(id);
+  }
+
+  #tick(): void {
+    this.hotKeys.forgetOld();
+    for (const [gateway, untilMs] of this.#restsUntilMs) {
+      if (untilMs <= performance.now()) this.#restsUntilMs.delete(gateway);
+    }
+    for (const shortcut of this.#byGateway.values()) {
+      const suits = String(shortcut.shares) === String(this.#sharesFor(shortcut.gateway));
+      if (suits || shortcut.errands.size > 0) shortcut.tick();
+      else this.#close(shortcut);
+    }
+    for (const gateway of new Set(this.hotKeys.all.map((hint) => hint.gateway))) this.#dialIfMissing(gateway);
+    if (this.hotKeys.isEmpty && this.#byGateway.size === 0) this.#stopTicking();
+  }
+
+  #stopTicking(): void {
+    clearInterval(this.#ticker);
+    this.#ticker = undefined;
+  }
+
+  #dialIfMissing(gateway: string): void {
+    if (gateway === '' || this.#byGateway.has(gateway) || this.#restsUntilMs.has(gateway)) return;
+    if (this.#byGateway.size === MAX_SHORTCUTS || !this.connection.isUp || !this.intake.takesEntriesAhead) return;
+    try {
+      const url = this.#urlOf(gateway);
+      const shares = url === undefined ? [] : this.#sharesFor(gateway);
+      if (shares.length > 0) this.#byGateway.set(gateway, new Shortcut(gateway, shares, this.openSocket(url!), this));
+    } catch {
+      this.#rest(gateway);
+    }
+  }
+
+  /** An advertised address has no scheme. It takes the main session's, so a token that went inside TLS never goes without. */
+  #urlOf(gateway: string): string | undefined {
+    const main = new URL(this.connection.url!);
+    const advertised = new URL(urlOf(`${main.protocol}//${gateway}`));
+    if (advertised.host === main.host) return undefined;
+    const given = this.givenUrls.find((url) => new URL(url).host === advertised.host);
+    return given ?? (this.policy === 'toAnyGateway' ? advertised.href : undefined);
+  }
+
+  /** A group's shares all lag alike, so an excerpt from the main session would never bring any of them far enough. */
+  #sharesFor(gateway: string): number[] {
+    const hot = this.hotKeys.all.filter((hint) => hint.gateway === gateway).map((hint) => hint.share);
+    const open = this.intake.openShares;
+    const groups = hot.filter((share) => open.includes(share)).map((share) => this.#groupOf.get(share));
+    const isBeside = (share: number) => this.#groupOf.has(share) && groups.includes(this.#groupOf.get(share));
+    return open.filter((share) => hot.includes(share) || isBeside(share));
+  }
+}

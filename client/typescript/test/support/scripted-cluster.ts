@@ -1,0 +1,166 @@
+import { expect, vi } from 'vitest';
+import type { Socket, TransactionId } from '../../src/index.js';
+import { Reader } from '../../src/kernel/reader.js';
+import { Writer } from '../../src/kernel/writer.js';
+import { type Change, readChange, writeWrite } from '../../src/kernel/writes.js';
+import { readSpan } from '../../src/wire/attempt.js';
+import { readId, writeId } from '../../src/wire/id.js';
+import { SOME_ID } from './scripted-gateway.js';
+
+export const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
+
+type Sent = ReturnType<typeof readSent>;
+export type SentOf<Kind extends Sent['kind']> = Extract<Sent, { kind: Kind }>;
+
+/** One of several gateways in fake time. It welcomes and answers probes by itself, and says all else only when a test tells it to. */
+export class ScriptedServer {
+  /** What it has been sent, and a test has not taken. */
+  sent: Sent[] = [];
+  dials = 0;
+  isLinked = false;
+  isAnswering = true;
+  answersExcerptsEmpty = true;
+  unavailable: number[] = [];
+  lastProbe = 0;
+
+  #emit = (_type: string, _data?: unknown) => {};
+
+  accept(): Socket {
+    const listeners = new Map<string, (event: { data: unknown }) => void>();
+    const emit = (this.#emit = (type: string, data?: unknown) => listeners.get(type)!({ data }));
+    this.dials++;
+    this.isLinked = true;
+    queueMicrotask(() => emit('open'));
+    return {
+      binaryType: '',
+      addEventListener: (type: string, listener: unknown) => void listeners.set(type, listener as () => void),
+      send: (packet) => new Reader(packet).all(readSent).forEach((message) => this.#onSent(message)),
+      close: () => void (this.isLinked &&= this.#emit !== emit),
+    };
+  }
+
+  /** Sends the messages in one packet, and lets the process do what follows from them. */
+  async say(...messages: Writer[]): Promise<void> {
+    this.#deliver(messages);
+    await pass(0);
+  }
+
+  takeAll<Kind extends Sent['kind']>(kind: Kind): SentOf<Kind>[] {
+    const found = this.sent.filter((message) => message.kind === kind);
+    this.sent = this.sent.filter((message) => message.kind !== kind);
+    return found as SentOf<Kind>[];
+  }
+
+  /** Takes the one message of a kind that it has been sent. */
+  take<Kind extends Sent['kind']>(kind: Kind): SentOf<Kind> {
+    const found = this.takeAll(kind);
+    expect(found, `messages of the kind '${kind}'`).toHaveLength(1);
+    return found[0]!;
+  }
+
+  #deliver(messages: Writer[]): void {
+    this.#emit('message', messages.reduce((out, one) => out.raw(one.finish()), new Writer()).finish().buffer);
+  }
+
+  #onSent(message: Sent): void {
+    this.sent.push(message);
+    const reply = (answer: Writer) => queueMicrotask(() => this.isAnswering && this.#deliver([answer]));
+    if (message.kind === 'hello') reply(new Writer().byte(1).i64(42n).varint(0).varint(50).varint(0));
+    if (message.kind === 'askExcerpt' && this.answersExcerptsEmpty) reply(new Writer().byte(21).varint(0));
+    if (message.kind === 'probe') {
+      this.lastProbe = message.number;
+      reply(new Writer().byte(13).varint(message.number).varint(50).list(this.unavailable, writeInt));
+    }
+  }
+}
+
+const writeInt = (out: Writer, value: number) => out.varint(value);
+const readInt = (input: Reader) => input.varint();
+
+function bytesOf(change: Change): Uint8Array {
+  const out = new Writer();
+  writeWrite(out, change);
+  return out.finish();
+}
+
+type Named = { id: TransactionId; number: number };
+
+/** The messages that a gateway sends, as docs/wire-format.md lays them out. */
+export const wire = {
+  goodbye: (code: number) => new Writer().byte(2).byte(code).string('Goodbye.'),
+  opened: (request: number, shares: number[]) => new Writer().byte(4).varint(request).list(shares, writeInt),
+  entry: (time: number, change: Change) => writeId(new Writer().varint(time), SOME_ID).bytes(bytesOf(change)),
+  part: (share: number, entry: Writer) => new Writer().byte(6).varint(share).byte(0).bytes(entry.finish()),
+  netChange: (share: number, change: Change) => new Writer().byte(6).varint(share).byte(1).bytes(bytesOf(change)),
+  emptyCopy: (share: number) => new Writer().byte(6).varint(share).byte(2).varint(0),
+  end: (view: number, probe = 0) => new Writer().byte(7).varint(view).varint(probe),
+  committed: ({ id, number }: Named, time: number) => writeId(new Writer().byte(8), id).varint(number).varint(time),
+  refused: ({ id, number }: Named, code: number) =>
+    writeId(new Writer().byte(10), id).varint(number).byte(code).string('No'),
+  granted: ({ id, number }: Named) => writeId(new Writer().byte(11), id).varint(number).varint(7),
+  hotKey: (share: number, key: string, gateway: string) => new Writer().byte(16).varint(share).key(key).string(gateway),
+  closing: () => new Writer().byte(18),
+  turnIsNext: () => new Writer().byte(20),
+  excerpt(share: number, through: number, entries: Writer[]) {
+    const bytes = entries.reduce((out, entry) => out.raw(entry.finish()), new Writer()).finish();
+    return new Writer().byte(21).varint(1).varint(share).varint(through).bytes(bytes);
+  },
+  groups: (shares: number[], groups: number[]) => new Writer().byte(22).list(shares, writeInt).list(groups, writeInt),
+};
+
+function readSent(input: Reader) {
+  const kind = input.byte();
+  switch (kind) {
+    case 1:
+    case 13: {
+      const [, cluster, token, view] = [input.varint(), input.i64(), input.string(), input.varint()];
+      return { kind: 'hello', isShortcut: kind === 13, cluster, token, view, shares: input.list(readInt) } as const;
+    }
+    case 2:
+      return {
+        kind: 'open',
+        request: input.varint(),
+        names: input.list(() => input.string()),
+        create: input.byte(),
+      } as const;
+    case 3:
+      return { kind: 'close', share: input.varint() } as const;
+    case 5: {
+      const head = { id: readId(input), number: input.varint(), rank: input.varint(), snapshot: input.varint() };
+      input.varint();
+      input.list(() => [
+        input.varint(),
+        input.list(readSpan),
+        expect(input.varint(), 'guards').toBe(0),
+        input.list(readChange),
+      ]);
+      return { kind: 'submit', ...head } as const;
+    }
+    case 6: {
+      const head = { id: readId(input), number: input.varint(), rank: input.varint() };
+      const terms = { leaseMicros: input.varint(), patienceMicros: input.varint(), label: input.string() };
+      input.list(() => [input.varint(), readSpan(input), input.byte()]);
+      return { kind: 'askTurn', ...head, ...terms } as const;
+    }
+    case 7:
+      return { kind: 'endTurn', id: readId(input) } as const;
+    case 9:
+      return { kind: 'probe', number: input.varint() } as const;
+    case 10:
+      return { kind: 'renew', token: input.string() } as const;
+    case 14:
+      return { kind: 'have', view: input.varint() } as const;
+    case 18:
+      return { kind: 'askExcerpt', view: input.varint() } as const;
+    case 19:
+      return { kind: 'hurry', time: input.varint() } as const;
+    case 20:
+      return { kind: 'waited', id: readId(input), micros: input.varint() } as const;
+    case 24:
+      return { kind: 'mayMove', gateways: input.list(() => input.string()) } as const;
+    case 26:
+      return { kind: 'receipt', bytes: input.varint() } as const;
+    default:
+      throw new Error(`A scripted server does not expect a message of kind ${kind}.`);
+  }
+}
