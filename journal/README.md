@@ -45,6 +45,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
 | [racing-turns](racing-turns.md) | Why does a slower machine cost the hot header seconds, and what can a leader do about a late holder? |
 | [shortcut](shortcut.md) | How can a turn skip its gateway, and the process still have one view? |
+| [typescript-shortcuts](typescript-shortcuts.md) | Where may a browser's shortcut go, and what else differs from Java's? |
 | [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |
 | **Speed on one machine** | |
 | [baseline](baseline.md) | How fast was the first whole version, and those that followed? |

@@ -113,6 +113,8 @@ in later runs, with a closed time for each share.
 | 39. A verdict is taken for that of another attempt | | `OutcomesTest` | **none in 300** |
 | 40. A vote is sent before its fsync | | `VoteDurabilityTest`: a leader is elected while the vote waits for its disk | **none in 300** |
 | 41. A rejoining voter started after the poll, as was allowed until a [model](models.md) found it out | | `RejoiningTest` | **none in 100,000** |
+| 42. A feed that was made with an outdated filter is accepted | | divergent reads | 895 |
+| 43. An excerpt reaches its group's `last`, past its share's closed time | | model: replay differs | 2 |
 
 A trap that seeds do not reach names a test in its patch, and `run.sh` demands that this test fails with it.
 
