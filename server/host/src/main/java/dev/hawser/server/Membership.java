@@ -6,7 +6,7 @@ import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.placement.Control;
-import dev.hawser.server.placement.Errand;
+import dev.hawser.server.placement.SingleFlight;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +18,7 @@ final class Membership {
     private final Member self;
     private final World world;
     private final Control control;
-    private final Errand registering = new Errand();
+    private final SingleFlight registering = new SingleFlight();
     private @Nullable Layout announced;
 
     Membership(Member self, World world, Control control) {

@@ -32,6 +32,7 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.LocalReplicas;
 import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.placement.SlowLeaders;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +95,13 @@ public final class Server {
         courier = new Courier(paths, loop, clock);
 
         var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
-        control = new Control(self.id(), loop, copy, new DirectoryClient(loop, courier, copy), paths);
+        control = new Control(
+                self.id(),
+                loop,
+                copy,
+                new DirectoryClient(loop, courier, copy),
+                paths,
+                new SlowLeaders(loop::nowMicros));
         heartbeats = new Heartbeats(
                 loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
@@ -219,7 +226,8 @@ public final class Server {
         if (shutdown.isHalting()) {
             return;
         }
-        var mailbox = new ServerMailbox(paths, heartbeats, control.client(), survey, this::forceRejoin);
+        var mailbox = new ServerMailbox(
+                paths, control.slowLeaders(), heartbeats, control.client(), survey, this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         if (replicas != null) {
             control.copy().onSaved(directory -> replicas.reconcile());

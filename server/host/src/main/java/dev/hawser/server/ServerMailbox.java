@@ -6,16 +6,24 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.placement.SlowLeaders;
 import java.util.function.IntConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
-record ServerMailbox(Paths paths, Heartbeats heartbeats, DirectoryClient client, Survey survey, IntConsumer forceRejoin)
+record ServerMailbox(
+        Paths paths,
+        SlowLeaders slowLeaders,
+        Heartbeats heartbeats,
+        DirectoryClient client,
+        Survey survey,
+        IntConsumer forceRejoin)
         implements Courier.Handler<ToServer> {
 
     @Override
     public void handle(int from, ToServer message) {
         if (message instanceof ToServer.Leading leading) {
             paths.onLeading(leading.group(), from, leading.term(), leading.settled());
+            slowLeaders.heard(from, leading);
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
         } else if (message instanceof ToServer.Gaps gaps) {

@@ -40,8 +40,12 @@ final class Shortcut implements Link.Listener {
     /** What may be held of an incomplete frame, and of entries that the view has not reached. */
     private static final int MAX_HELD_BYTES = 8 << 20;
 
-    /** A grant, and the view that it needs. */
-    private record Grant(ToProcess.TurnGranted message, long time, long cameAtMicros) {}
+    /**
+     * A grant, and the view that it needs.
+     *
+     * @param lagFellShort whether the excerpt had come, and did not reach far enough. No lag would make up for one that is late
+     */
+    private record Grant(ToProcess.TurnGranted message, long time, long cameAtMicros, boolean lagFellShort) {}
 
     final String address;
     final List<Integer> shares;
@@ -122,7 +126,9 @@ final class Shortcut implements Link.Listener {
     void onView() {
         while (!awaitingView.isEmpty() && awaitingView.get(0).time <= intake.received()) {
             Grant grant = awaitingView.remove(0);
-            send(new ToGateway.Waited(grant.message.id(), loop.nowMicros() - grant.cameAtMicros).encode());
+            if (grant.lagFellShort) {
+                send(new ToGateway.Waited(grant.message.id(), loop.nowMicros() - grant.cameAtMicros).encode());
+            }
             owner.onAnswer(grant.message);
         }
     }
@@ -206,7 +212,7 @@ final class Shortcut implements Link.Listener {
             owner.fetchSharesBeside(this);
             tellView();
         } else if (message instanceof ToProcess.TurnGranted granted && frameEnd > intake.received()) {
-            awaitingView.add(new Grant(granted, frameEnd, loop.nowMicros()));
+            awaitingView.add(new Grant(granted, frameEnd, loop.nowMicros(), !owner.awaitsExcerpt()));
         } else if (!(message instanceof ToProcess.Gateways)) {
             owner.onAnswer(message);
         }

@@ -42,6 +42,7 @@ public final class Shortcuts {
     private final HotKeys hotKeys = new HotKeys();
     private final Map<String, Shortcut> byAddress = new LinkedHashMap<>();
     private final Map<String, Long> restsUntilMicros = new HashMap<>();
+    private int excerptsAwaited;
 
     public Shortcuts(
             boolean enabled, Loop loop, Dialer dialer, Connection connection, Intake intake, Listener listener) {
@@ -119,6 +120,7 @@ public final class Shortcuts {
     }
 
     public void onExcerpt(ToProcess.Excerpt excerpt) {
+        excerptsAwaited = Math.max(0, excerptsAwaited - 1);
         intake.onRuns(excerpt.runs());
         onView();
         List.copyOf(byAddress.values()).forEach(Shortcut::onExcerpt);
@@ -130,6 +132,7 @@ public final class Shortcuts {
 
     /** Ends every shortcut, as the main session has ended. Those still wanted are made anew. */
     public void closeAll() {
+        excerptsAwaited = 0;
         List.copyOf(byAddress.values()).forEach(this::close);
     }
 
@@ -149,9 +152,14 @@ public final class Shortcuts {
     boolean fetchSharesBeside(Shortcut shortcut) {
         boolean needed = !shortcut.shares.containsAll(intake.openShares());
         if (needed) {
+            excerptsAwaited++;
             connection.send(new ToGateway.AskExcerpt(intake.received()));
         }
         return needed;
+    }
+
+    boolean awaitsExcerpt() {
+        return excerptsAwaited > 0;
     }
 
     void afterFrame(Shortcut from, long view) {

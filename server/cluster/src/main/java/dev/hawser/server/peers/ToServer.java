@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What a server's own mailbox takes. */
 public sealed interface ToServer extends Message {
-    /** A leader's announcement, for {@link Paths#onLeading}. */
-    record Leading(int group, int term, long settled) implements ToServer {
+    /**
+     * A leader's announcement, for {@link Paths#onLeading}.
+     *
+     * @param roundMicros how long its batches since the last announcement took to replicate, on average, or 0 if there were none
+     * @param loggedBytes the size of those batches
+     */
+    record Leading(int group, int term, long settled, long roundMicros, long loggedBytes) implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
+            out.writeVarint(roundMicros).writeVarint(loggedBytes);
         }
     }
 
@@ -140,7 +146,7 @@ public sealed interface ToServer extends Message {
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Leading(in.readInt(), in.readInt(), in.readVarint());
+            case 1 -> new Leading(in.readInt(), in.readInt(), in.readVarint(), in.readVarint(), in.readVarint());
             case 2 ->
                 new Alive(
                         in.readLong(),

@@ -56,7 +56,8 @@ public final class Admin {
             case "status" ->
                 survey.gather(
                         directory.layout(),
-                        answer.after(replies -> answer.accept(new StatusDigest(directory, replies).status())));
+                        answer.after(replies -> answer.accept(
+                                new StatusDigest(directory, replies, control.slowLeaders()::isSlow).status())));
             case "locate" -> answer.accept(groupsOfShares(directory, Objects.toString(order.prefix(), "")));
             case "drain" ->
                 submit(new Command.SetStanding(server, Standing.DRAINING), "server " + server + " is draining", answer);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 
 /** Makes one status of the directory and the servers' replies. */
@@ -27,9 +28,11 @@ final class StatusDigest {
 
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
+    private final IntPredicate isSlow;
     private final List<GroupView> groups;
 
-    StatusDigest(Directory directory, Map<Integer, Survey.Reply> replies) {
+    StatusDigest(Directory directory, Map<Integer, Survey.Reply> replies, IntPredicate isSlow) {
+        this.isSlow = isSlow;
         this.directory = directory;
         this.replies = replies;
         groups = directory.layout().groups().stream()
@@ -63,7 +66,7 @@ final class StatusDigest {
                         groups.stream().anyMatch(group -> group.entry.leaving().contains(server.id())));
         return !discarding
                 && groups.stream().allMatch(GroupView::isSettled)
-                && Planner.next(directory.layout(), replies::containsKey, replies::containsKey)
+                && Planner.next(directory.layout(), replies::containsKey, replies::containsKey, isSlow)
                         .isEmpty();
     }
 

@@ -10,4 +10,5 @@ import dev.hawser.server.peers.Paths;
  *
  * @param loop the control loop, to which the client belongs
  */
-public record Control(int self, Loop loop, DirectoryCopy copy, DirectoryClient client, Paths paths) {}
+public record Control(
+        int self, Loop loop, DirectoryCopy copy, DirectoryClient client, Paths paths, SlowLeaders slowLeaders) {}

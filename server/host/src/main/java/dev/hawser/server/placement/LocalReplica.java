@@ -23,7 +23,7 @@ final class LocalReplica {
     /** Whether this server was meant to lead the group when the replica started. */
     final boolean meantToLead;
 
-    final Errand discarding = new Errand();
+    final SingleFlight discarding = new SingleFlight();
     private final int self;
     private final CompletableFuture<Steward> steward = new CompletableFuture<>();
     private final Lateness toLead = new Lateness(IN_STEP_MICROS);

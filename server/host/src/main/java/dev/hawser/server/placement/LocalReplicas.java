@@ -31,8 +31,8 @@ public final class LocalReplicas {
     private final List<Loop> storeLoops;
     private final Set<Integer> unstartedOnDisk;
     private final Map<Integer, LocalReplica> running = new TreeMap<>();
-    private final Errand planning = new Errand();
-    private final Errand releasing = new Errand();
+    private final SingleFlight planning = new SingleFlight();
+    private final SingleFlight releasing = new SingleFlight();
 
     /** The groups whose replicas are being discarded, and cannot start again until that is done. */
     private final Set<Integer> going = new TreeSet<>();
@@ -161,7 +161,11 @@ public final class LocalReplicas {
         LocalReplica directoryReplica = running.get(Directory.GROUP);
         Directory directory = control.copy().latest();
         if (directoryReplica != null && directoryReplica.isLeading() && directory != null) {
-            Planner.next(directory.layout(), control.paths()::isSteady, control.paths()::takesReplicas)
+            Planner.next(
+                            directory.layout(),
+                            control.paths()::isSteady,
+                            control.paths()::takesReplicas,
+                            control.slowLeaders()::isSlow)
                     .ifPresent(step -> planning.run(answer -> {
                         LOG.info("Next step of placement: {}", step);
                         control.client().submit(step, answer);

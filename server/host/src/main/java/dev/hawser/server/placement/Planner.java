@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Chooses the next step towards a better layout. In order of weight: no replica stays on a server that is draining,
- * a group's replicas are in different zones, all servers have as many replicas, and all lead as many groups.
+ * a group's replicas are in different zones, all servers have as many replicas, and all that are not slow lead as many groups.
  *
  * <p>A server that is merely down keeps its replicas: it is usually back long before they could be copied, and only an
  * operator knows when it won't be.
@@ -26,12 +26,14 @@ public final class Planner {
     private final Layout layout;
     private final IntPredicate isSteady;
     private final IntPredicate isAvailable;
+    private final IntPredicate isSlow;
     private final List<Integer> activeStores;
     private final Map<Integer, Integer> replicaCounts = new TreeMap<>();
     private final Map<Integer, Integer> leaderCounts = new TreeMap<>();
 
-    private Planner(Layout layout, IntPredicate isSteady, IntPredicate isAvailable) {
+    private Planner(Layout layout, IntPredicate isSteady, IntPredicate isAvailable, IntPredicate isSlow) {
         this.isAvailable = isAvailable;
+        this.isSlow = isSlow;
         this.layout = layout;
         this.isSteady = isSteady;
         activeStores = layout.activeStores();
@@ -45,9 +47,11 @@ public final class Planner {
      * Returns the next step, if there is one to take now.
      *
      * @param isAvailable holds for the steady servers, and for those that will be if they stay up
+     * @param isSlow holds for a server that should lead nothing
      */
-    public static Optional<Command> next(Layout layout, IntPredicate isSteady, IntPredicate isAvailable) {
-        var planner = new Planner(layout, isSteady, isAvailable);
+    public static Optional<Command> next(
+            Layout layout, IntPredicate isSteady, IntPredicate isAvailable, IntPredicate isSlow) {
+        var planner = new Planner(layout, isSteady, isAvailable, isSlow);
         return planner.nextMove().or(planner::nextLeader);
     }
 
@@ -119,7 +123,9 @@ public final class Planner {
             int preferred = group.preferredLeader();
             Optional<Integer> idlest = candidates(group).stream().min(Comparator.comparingInt(this::leadersOn));
             if (idlest.isPresent()
-                    && (!activeStores.contains(preferred) || !group.wanted().contains(preferred))) {
+                    && (!activeStores.contains(preferred)
+                            || !group.wanted().contains(preferred)
+                            || isSlow.test(preferred))) {
                 return Optional.of(new Command.Prefer(group.number(), idlest.get()));
             }
         }
@@ -154,7 +160,7 @@ public final class Planner {
 
     private List<Integer> candidates(GroupEntry group) {
         return group.wanted().stream()
-                .filter(server -> activeStores.contains(server) && isSteady.test(server))
+                .filter(server -> activeStores.contains(server) && isSteady.test(server) && !isSlow.test(server))
                 .toList();
     }
 

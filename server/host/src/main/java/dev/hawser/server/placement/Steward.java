@@ -31,8 +31,8 @@ final class Steward {
     private final Replica replica;
     private final Consumer<ReplicaStatus> onStatus;
     private final Timer timer;
-    private final Errand checking = new Errand();
-    private final Errand settling = new Errand();
+    private final SingleFlight checking = new SingleFlight();
+    private final SingleFlight settling = new SingleFlight();
     private long nextHandOverMicros;
     private int handOvers;
     private boolean stopping;

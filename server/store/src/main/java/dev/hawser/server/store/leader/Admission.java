@@ -17,6 +17,7 @@ import dev.hawser.server.store.safety.Effort;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Validator;
 import dev.hawser.server.store.safety.Voter;
+import dev.hawser.server.store.turns.HotKeys;
 import dev.hawser.server.store.turns.HotObjects;
 import dev.hawser.server.store.turns.Turns;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class Admission {
     private final Batcher batcher;
     private final Turns turns;
     private final VoteExchange exchange;
+    private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final Map<AttemptId, Request> unanswered = new HashMap<>();
     private final Map<Check, Attempt> unchecked = new HashMap<>();
@@ -51,7 +53,9 @@ final class Admission {
             Batcher batcher,
             Turns turns,
             VoteExchange exchange,
+            HotKeys hotKeys,
             HotObjects hotObjects) {
+        this.hotKeys = hotKeys;
         this.context = context;
         this.state = state;
         this.voter = voter;
@@ -181,17 +185,17 @@ final class Admission {
         }
         Command.Validate command =
                 voter.validation(request.groups, request.attempt, mayWait(request), request.othersVotes);
-        boolean awaited = false;
+        boolean hot = false;
         if (turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
                 return;
             }
-            awaited = turns.isAwaited(request.id.id());
+            hot = hotKeys.areWrittenBy(request.attempt, context.nowMicros());
             // Its place in the log now protects the attempt as the turn did.
             turns.leave(request.id.id(), request.turnRequest);
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
-        batcher.log(command, awaited ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
+        batcher.log(command, hot ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
     }
 
     private void onApplied(Request request, @Nullable Vote vote) {

@@ -34,7 +34,7 @@ final class Batcher {
 
     /** How soon a command needs a batch. */
     enum Haste {
-        /** Others queue behind it, so it gets a second batch without waiting for the one in flight. */
+        /** It writes a hot key, so it gets a second batch without waiting for the one in flight. */
         OVERTAKE,
         /** It goes as soon as no batch is in flight. */
         NEXT,
@@ -53,7 +53,16 @@ final class Batcher {
     private record Item(@Nullable Command command, Callback callback) {}
 
     /** A batch that has been proposed. */
-    private record Flight(List<Item> items, long proposedAtMicros) {}
+    private record Flight(List<Item> items, long proposedAtMicros, int bytes) {}
+
+    /** Some rounds of replication, added up. */
+    record Rounds(int count, long micros, long bytes) {
+        static final Rounds NONE = new Rounds(0, 0, 0);
+
+        long meanMicros() {
+            return count == 0 ? 0 : micros / count;
+        }
+    }
 
     /** An item that waits for the stamps to reach its time. */
     private record Early(long time, Item item) {}
@@ -75,6 +84,7 @@ final class Batcher {
     private long timerAtMicros = NEVER;
     private long proposedStamp;
     private long lastRoundMicros;
+    private Rounds rounds = Rounds.NONE;
     private boolean stopped;
 
     Batcher(GroupContext context, Replica replica, Stamps stamps, Margins margins) {
@@ -95,6 +105,13 @@ final class Batcher {
     /** Returns how long the latest batch took from being proposed to being applied. */
     long lastRoundMicros() {
         return lastRoundMicros;
+    }
+
+    /** Returns the rounds that have ended since the last call. */
+    Rounds takeRounds() {
+        Rounds taken = rounds;
+        rounds = Rounds.NONE;
+        return taken;
     }
 
     /** Tells whether another batch is already due. */
@@ -161,6 +178,7 @@ final class Batcher {
         feed.run();
         lastRoundMicros = context.nowMicros() - flight.proposedAtMicros();
         margins.onRound(lastRoundMicros);
+        rounds = new Rounds(rounds.count + 1, rounds.micros + lastRoundMicros, rounds.bytes + flight.bytes);
         Iterator<@Nullable Vote> nextVote = votes.iterator();
         for (Item item : flight.items()) {
             item.callback().onApplied(item.command() == null ? null : nextVote.next());
@@ -225,7 +243,7 @@ final class Batcher {
         }
         dueAtMicros = queued.isEmpty() ? NEVER : context.nowMicros();
         overtaking = false;
-        inFlight.add(new Flight(items, context.nowMicros()));
+        inFlight.add(new Flight(items, context.nowMicros(), out.size()));
         replica.propose(out.takeArray());
     }
 }

@@ -77,7 +77,7 @@ public final class Leader {
         exchange = new VoteExchange(context, state, voter, batcher, margins);
         turns = new Turns(state, new TurnsHost());
         hotKeys = new HotKeys(context.settings().hotGapMicros());
-        admission = new Admission(context, state, voter, batcher, turns, exchange, hotObjects);
+        admission = new Admission(context, state, voter, batcher, turns, exchange, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
         copies = new Copies(context, state);
         latestTimes = new LatestTimes(context, state);
@@ -246,7 +246,8 @@ public final class Leader {
     }
 
     private void announce() {
-        var leading = new ToServer.Leading(context.group(), term, state.settled());
+        Batcher.Rounds rounds = batcher.takeRounds();
+        var leading = new ToServer.Leading(context.group(), term, state.settled(), rounds.meanMicros(), rounds.bytes());
         for (int server : context.roster().servers()) {
             context.courier().send(new Mailbox(server, Mailbox.Kind.SERVER, 0), leading);
         }

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.turns;
 
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.Micros;
@@ -48,6 +49,16 @@ public final class HotKeys {
             }
         }
         return hot;
+    }
+
+    /** Tells whether one of an attempt's first writes is to a hot key. */
+    public boolean areWrittenBy(Attempt attempt, long nowMicros) {
+        return attempt.parts().stream()
+                .flatMap(part ->
+                        part.writes().stream().map(write -> new Claim(part.share(), write.key(), Claim.Mode.WRITE)))
+                .limit(MAX_CLAIMS_COUNTED)
+                .map(heats::get)
+                .anyMatch(heat -> heat != null && heat.coldAtMicros - nowMicros > HOT_MICROS);
     }
 
     private long warm(Claim claim, long origin, long nowMicros) {

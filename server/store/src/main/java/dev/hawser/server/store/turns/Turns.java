@@ -128,12 +128,6 @@ public final class Turns {
         return queues.allClaims.concerns(attempt);
     }
 
-    /** Tells whether others queue behind the id's turn. */
-    public boolean isAwaited(TxId id) {
-        Ticket ticket = tickets.get(id);
-        return ticket != null && !ticket.behind.isEmpty();
-    }
-
     /** Returns the older turn that the attempt must give way to, or null. */
     public @Nullable Obstacle holdOff(Attempt attempt, boolean leavesMarks) {
         return threats.olderTurn(attempt, tickets.get(attempt.id()), leavesMarks);

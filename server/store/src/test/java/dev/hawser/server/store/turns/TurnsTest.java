@@ -24,6 +24,7 @@ class TurnsTest {
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
     private final List<Command.Validate> admitted = new ArrayList<>();
+    private final List<TxId> next = new ArrayList<>();
     private long now;
     private final Turns turns = new Turns(group.state(), new Turns.Host() {
         @Override
@@ -39,6 +40,11 @@ class TurnsTest {
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
             granted.add(request.id());
+        }
+
+        @Override
+        public void onNext(Mailbox lane, TxId id) {
+            next.add(id);
         }
     });
 
@@ -122,16 +128,19 @@ class TurnsTest {
 
     /** A ticket can wait for hours, and would keep the claims of all who came and went behind it meanwhile. */
     @Test
-    void thoseWhoLeaveTheQueueAreForgottenByTheTicketAhead() {
+    void onlyWhoIsStillDirectlyBehindAHolderHearsThatItIsNext() {
         Attempt holder = increment();
+        Attempt second = increment();
         Attempt quitter = increment();
-        queue(holder);
-        queue(quitter);
-        assertThat(turns.isAwaited(holder.id())).isTrue();
+        Attempt last = increment();
+        List.of(holder, second, quitter, last).forEach(this::queue);
+        assertThat(next).containsExactly(second.id());
 
         turns.leave(quitter.id(), 1);
+        turns.leave(holder.id(), 1);
+        turns.grantReady();
 
-        assertThat(turns.isAwaited(holder.id())).isFalse();
+        assertThat(next).containsExactly(second.id(), last.id());
     }
 
     @Test

@@ -5,7 +5,7 @@ import dev.hawser.server.directory.Directory;
 import java.util.function.Consumer;
 
 /** Something that is asked of the directory again and again, but never twice at once. A failure waits for the next time. */
-public final class Errand {
+public final class SingleFlight {
     private boolean running;
 
     /** Sends the request unless the last is unanswered, and passes on its answer. It is used on one loop. */

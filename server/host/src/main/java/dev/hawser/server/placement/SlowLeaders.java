@@ -1,0 +1,83 @@
+package dev.hawser.server.placement;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.server.peers.ToServer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the server that leads much more slowly than the others, as one does whose host or network is failing it.
+ *
+ * <p>Most views include several groups, so one slow leader delays nearly everybody. As a follower the same server delays nobody, because a
+ * majority does without it. So the {@link Planner} gives its groups to others for a while.
+ *
+ * <p>A group may also be slow because it is busy, and another leader would then do no better. So a group is compared only with groups that
+ * log about as much, and only one server counts as slow at a time. This runs on the control loop.
+ */
+public final class SlowLeaders {
+    /** A leader is slow if its rounds take this many times those of the median other leader, and a noticeable time more. */
+    private static final int FACTOR = 2;
+
+    private static final long NOTICEABLE_MICROS = Micros.ofMillis(2);
+
+    /** A server that has just taken over is slow for a moment, while its code warms up. */
+    private static final long PATIENCE_MICROS = Micros.ofSeconds(4);
+
+    /** Trying the server again costs some seconds of slowness if it has not recovered, so that must be rare. */
+    private static final long REST_MICROS = Micros.ofSeconds(600);
+
+    /** Groups that log less than this between two announcements are all about as idle. */
+    private static final int IDLE_BYTES = 4 << 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
+
+    /** A group's latest announcement, and by how much its slow spells outweigh the others lately. */
+    private record Pace(int server, ToServer.Leading leading, long slowMicros) {}
+
+    private final LongSupplier nowMicros;
+    private final Map<Integer, Pace> byGroup = new TreeMap<>();
+    private int slowServer;
+    private long restsUntilMicros = Long.MIN_VALUE;
+
+    public SlowLeaders(LongSupplier nowMicros) {
+        this.nowMicros = nowMicros;
+    }
+
+    public boolean isSlow(int server) {
+        return server == slowServer && nowMicros.getAsLong() < restsUntilMicros;
+    }
+
+    public void heard(int server, ToServer.Leading leading) {
+        if (leading.roundMicros() == 0) {
+            return;
+        }
+        Pace before = byGroup.get(leading.group());
+        long slowMicros = before != null && before.server == server ? before.slowMicros : 0;
+        slowMicros +=
+                isSlowerThanOthers(server, leading) ? Silence.SHIPPED.tickMicros() : -Silence.SHIPPED.tickMicros();
+        byGroup.put(leading.group(), new Pace(server, leading, Math.max(0, Math.min(slowMicros, PATIENCE_MICROS))));
+        if (slowMicros >= PATIENCE_MICROS && !isSlow(slowServer)) {
+            LOG.warn(
+                    "Server {} replicates group {} far more slowly than other leaders do theirs, so it will lead nothing for {} minutes",
+                    server,
+                    leading.group(),
+                    REST_MICROS / Micros.ofSeconds(60));
+            slowServer = server;
+            restsUntilMicros = nowMicros.getAsLong() + REST_MICROS;
+        }
+    }
+
+    private boolean isSlowerThanOthers(int server, ToServer.Leading leading) {
+        long[] others = byGroup.values().stream()
+                .filter(other -> other.server != server
+                        && FACTOR * other.leading.loggedBytes() + IDLE_BYTES >= leading.loggedBytes())
+                .mapToLong(other -> other.leading.roundMicros())
+                .sorted()
+                .toArray();
+        return others.length >= 2 && leading.roundMicros() > FACTOR * others[others.length / 2] + NOTICEABLE_MICROS;
+    }
+}
