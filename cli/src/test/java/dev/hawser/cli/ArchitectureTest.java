@@ -90,6 +90,23 @@ class ArchitectureTest {
                 .check(HAWSER);
     }
 
+    /** The default factory lies in such a package too, but the library's public interfaces name it as the one to use. */
+    @Test
+    void nothingUsesTheRaftLibrarysInternals() {
+        noClasses()
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("io.microraft..impl..")
+                        .and(DescribedPredicate.not(JavaClass.Predicates.simpleName("DefaultRaftModelFactory"))))
+                .check(HAWSER);
+        noClasses()
+                .that()
+                .resideInAPackage("dev.hawser.replication..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.lang.reflect..")
+                .check(HAWSER);
+    }
+
     @Test
     void protocolCodeIsHandedItsWorld() {
         noClasses()

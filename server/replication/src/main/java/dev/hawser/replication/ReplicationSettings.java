@@ -8,7 +8,7 @@ package dev.hawser.replication;
  * @param segmentBytes the size of a file of the write-ahead log
  * @param entryBytes the most that one entry carries of a command, and one message of a checkpoint
  * @param checkpointLogBytes a group checkpoints when its log has this size, or half its last checkpoint's if more
- * @param checkpointEntries a group also checkpoints after this many entries; each replica sets aside 8 bytes of heap
+ * @param checkpointEntries a group also checkpoints after this many entries; each replica sets aside 25 bytes of heap
  *     for each
  * @param checkpointBytesPerSecond the pace at which a server writes checkpoints
  */

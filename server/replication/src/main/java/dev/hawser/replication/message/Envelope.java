@@ -41,10 +41,10 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
         } else if (message instanceof Message.Ack ack) {
             out.writeEnum(Kind.ACK).writeVarint(ack.sequence()).writeVarint(ack.index());
         } else if (message instanceof Message.Mismatch mismatch) {
-            mismatch.hint().write(out.writeEnum(Kind.MISMATCH).writeVarint(mismatch.sequence()));
+            out.writeEnum(Kind.MISMATCH).writeVarint(mismatch.sequence());
+            out.writeVarint(mismatch.previousIndex()).writeVarint(mismatch.lastIndex());
         } else if (message instanceof Message.Beat beat) {
-            beat.committed().write(out.writeEnum(Kind.BEAT));
-            out.writeBoolean(beat.wantsAnswer());
+            writeBeat(beat, out.writeEnum(Kind.BEAT));
         } else if (message instanceof Message.Alive) {
             out.writeEnum(Kind.ALIVE);
         } else if (message instanceof Message.VoteRequest request) {
@@ -53,13 +53,17 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
                             .writeLong(request.round())
                             .writeEnum(request.ballot()));
         } else if (message instanceof Message.Vote vote) {
-            out.writeEnum(Kind.VOTE).writeLong(vote.round()).writeBoolean(vote.granted());
+            out.writeEnum(Kind.VOTE)
+                    .writeLong(vote.round())
+                    .writeVarint(vote.term())
+                    .writeBoolean(vote.granted());
         } else if (message instanceof Message.TakeOver takeOver) {
             takeOver.last().write(out.writeEnum(Kind.TAKE_OVER));
         } else if (message instanceof Message.Readmit readmit) {
             out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
         } else if (message instanceof Message.Offer offer) {
-            offer.last().write(out.writeEnum(Kind.OFFER).writeVarint(offer.sequence()));
+            writeBeat(offer.beat(), out.writeEnum(Kind.OFFER));
+            offer.last().write(out);
             out.writeVarint(offer.sizeBytes()).writeVarint(offer.commitIndex());
         } else if (message instanceof Message.Fetch fetch) {
             out.writeEnum(Kind.FETCH)
@@ -86,8 +90,7 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
 
     public static Envelope decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        int term = in.readInt();
-        ByteReader.require(term <= MAX_TERM, "a term is out of range");
+        int term = readTerm(in);
         var envelope = new Envelope(term, in.readLong(), in.readBoolean(), in.readBoolean(), readMessage(in, term));
         in.expectEnd();
         return envelope;
@@ -97,20 +100,35 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
         return switch (in.readEnum(Kind.values())) {
             case APPEND -> readAppend(in, term);
             case ACK -> new Message.Ack(in.readVarint(), Position.readIndex(in));
-            case MISMATCH -> new Message.Mismatch(in.readVarint(), Position.read(in));
-            case BEAT -> new Message.Beat(Position.read(in), in.readBoolean());
+            case MISMATCH -> new Message.Mismatch(in.readVarint(), Position.readIndex(in), Position.readIndex(in));
+            case BEAT -> readBeat(in);
             case ALIVE -> new Message.Alive();
             case VOTE_REQUEST ->
                 new Message.VoteRequest(in.readLong(), in.readEnum(Message.Ballot.values()), Position.read(in));
-            case VOTE -> new Message.Vote(in.readLong(), in.readBoolean());
+            case VOTE -> new Message.Vote(in.readLong(), readTerm(in), in.readBoolean());
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
-            case OFFER ->
-                new Message.Offer(in.readVarint(), Position.read(in), in.readVarint(), Position.readIndex(in));
+            case OFFER -> new Message.Offer(readBeat(in), Position.read(in), in.readVarint(), Position.readIndex(in));
             case FETCH -> new Message.Fetch(Position.readIndex(in), in.readVarint(), in.readInt());
             case PIECE -> new Message.Piece(Position.readIndex(in), in.readVarint(), in.readBytes());
             case SPOILED -> new Message.Spoiled(Position.readIndex(in));
         };
+    }
+
+    private static int readTerm(ByteReader in) {
+        int term = in.readInt();
+        ByteReader.require(term <= MAX_TERM, "a term is out of range");
+        return term;
+    }
+
+    private static void writeBeat(Message.Beat beat, ByteWriter out) {
+        beat.previous().write(out.writeVarint(beat.sequence()));
+        out.writeVarint(beat.commitIndex()).writeVarint(beat.openingIndex()).writeBoolean(beat.wantsAnswer());
+    }
+
+    private static Message.Beat readBeat(ByteReader in) {
+        return new Message.Beat(
+                in.readVarint(), Position.read(in), Position.readIndex(in), Position.readIndex(in), in.readBoolean());
     }
 
     private static Message.Append readAppend(ByteReader in, int term) {

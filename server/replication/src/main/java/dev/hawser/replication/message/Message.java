@@ -7,24 +7,41 @@ import java.util.List;
 /** The body of an {@link Envelope}. */
 public sealed interface Message {
     /** Entries for a follower. The answer, an {@link Ack} or a {@link Mismatch}, repeats the sequence. */
-    record Append(long sequence, Position previous, long commitIndex, List<Entry> entries) implements Message {}
+    record Append(long sequence, Position previous, long commitIndex, List<Entry> entries) implements Message {
+        /** Returns the slice that ends at the index or before it. */
+        public Append upTo(long index) {
+            long count = Math.max(index - previous.index(), 0);
+            return count >= entries.size()
+                    ? this
+                    : new Append(sequence, previous, commitIndex, entries.subList(0, (int) count));
+        }
+    }
 
     /** Says that the log up to the index matches the leader's and is durable. */
     record Ack(long sequence, long index) implements Message {}
 
-    /** Says that the logs differ, and gives the last entry at which they might agree. */
-    record Mismatch(long sequence, Position hint) implements Message {}
+    /** Says that the log does not match the leader's at the index that a request began after, and where it ends. */
+    record Mismatch(long sequence, long previousIndex, long lastIndex) implements Message {}
 
-    /** Says that the leader lives, and that the entry is committed. */
-    record Beat(Position committed, boolean wantsAnswer) implements Message {}
+    /**
+     * An {@link Append} without entries. It says that the leader lives, and how far the log is committed.
+     *
+     * @param openingIndex the first entry of the leader's term
+     */
+    record Beat(long sequence, Position previous, long commitIndex, long openingIndex, boolean wantsAnswer)
+            implements Message {
+        public Append asAppend() {
+            return new Append(sequence, previous, commitIndex, List.of());
+        }
+    }
 
-    /** Answers a beat, or a leader of an old term, without waiting for the disk. It vouches for no entry. */
+    /** Says that a replica lives and what its term is, without waiting for the disk. The library never sees it. */
     record Alive() implements Message {}
 
     /** Asks for a vote. The answer repeats the round, which is random, so no old answer is taken for a new one. */
     record VoteRequest(long round, Ballot ballot, Position last) implements Message {}
 
-    record Vote(long round, boolean granted) implements Message {}
+    record Vote(long round, int term, boolean granted) implements Message {}
 
     /** Asks a follower whose log ends here to stand for election at once. */
     record TakeOver(Position last) implements Message {}
@@ -33,7 +50,7 @@ public sealed interface Message {
     record Readmit(long incarnation, long index) implements Message {}
 
     /** Takes the place of an {@link Append} when the entries that a follower needs are gone. */
-    record Offer(long sequence, Position last, long sizeBytes, long commitIndex) implements Message {}
+    record Offer(Beat beat, Position last, long sizeBytes, long commitIndex) implements Message {}
 
     /** Asks for bytes of the offered checkpoint. */
     record Fetch(long index, long offset, int length) implements Message {}

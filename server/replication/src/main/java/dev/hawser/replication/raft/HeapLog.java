@@ -1,84 +1,110 @@
 package dev.hawser.replication.raft;
 
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
 import dev.hawser.replication.checkpoint.CheckpointHeader;
 import dev.hawser.replication.log.Entry;
+import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
-import io.microraft.impl.log.RaftLog;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The entries that the library holds in memory: all since the last checkpoint, and some before it. */
+/**
+ * The entries that the library has stored: all since the last checkpoint, and some before it. The library trims its own
+ * log by the number of entries, whatever their size, so it holds their terms and the commands stay here.
+ */
 public final class HeapLog {
-    private final RaftLog log;
-    private final Ports ports;
+    private final int capacity;
+    private final List<Entry> entries;
+    private CheckpointHeader base;
 
-    HeapLog(RaftLog log, Ports ports) {
-        this.log = log;
-        this.ports = ports;
+    /** What the first entry follows. */
+    private Position start;
+
+    HeapLog(CheckpointHeader base, List<Entry> entries, int capacity) {
+        this.base = base;
+        this.start = base.last();
+        this.entries = new ArrayList<>(entries);
+        this.capacity = capacity;
     }
 
     public Position last() {
-        return Model.position(log.lastLogOrSnapshotEntry());
+        return entries.isEmpty() ? start : entries.get(entries.size() - 1).position();
     }
 
     /** Returns how many more entries fit. */
     public int room() {
-        return log.availableCapacity();
+        return capacity - entries.size();
     }
 
     public Entry entryAt(long index) {
-        return Model.entry(log.getLogEntry(index));
+        return entries.get(countUpTo(index) - 1);
     }
 
     /** Returns the position at an index, or null if the log does not reach that far or has forgotten it. */
     public @Nullable Position positionAt(long index) {
-        if (index == log.snapshotIndex()) {
-            return Model.position(log.snapshotEntry());
+        if (index == start.index()) {
+            return start;
         }
-        return log.containsLogEntry(index) ? Model.position(log.getLogEntry(index)) : null;
+        return index > start.index() && index <= last().index() ? entryAt(index).position() : null;
     }
 
-    /** Tells whether every entry after the index is here. */
-    public boolean continuesFrom(long index) {
-        return index >= log.snapshotIndex() || index > ports.trimmedIndex();
+    /** Returns the last index that has been forgotten. Every entry after it is here. */
+    public long trimmedIndex() {
+        return start.index();
     }
 
     public List<Entry> entriesAfter(long index) {
-        List<Entry> entries = new ArrayList<>();
-        for (long next = index + 1; next <= log.lastLogOrSnapshotIndex(); next++) {
-            entries.add(entryAt(next));
-        }
-        return entries;
-    }
-
-    /** Returns the last position at which this log could agree with one that holds the given position. */
-    public Position lastPossibleMatch(Position other) {
-        for (long index = Math.min(other.index(), log.lastLogOrSnapshotIndex()); ; index--) {
-            Position own = positionAt(index);
-            if (own == null) {
-                return new Position(other.term(), index);
-            } else if (own.term() <= other.term()) {
-                return own;
-            }
-        }
-    }
-
-    /** Moves the snapshot mark to this entry without dropping any. The library then skips the snapshot that was due here. */
-    void forestallSnapshot(CheckpointHeader at) {
-        log.setSnapshot(Model.snapshot(at), ports.trimmedIndex());
+        return new ArrayList<>(entries.subList(Math.min(countUpTo(index), entries.size()), entries.size()));
     }
 
     /** Drops what a durable checkpoint covers, but for a trail from which a follower that lags a little can go on. */
     public void trim(CheckpointHeader checkpoint, long trailBytes, int trailEntries) {
         long upTo = checkpoint.last().index();
-        if (upTo <= log.snapshotIndex()) {
+        if (upTo <= base.last().index()) {
             return;
         }
-        long lowest = Math.max(log.snapshotIndex(), upTo - trailEntries);
+        long lowest = Math.max(base.last().index(), upTo - trailEntries);
         for (long bytes = 0; upTo > lowest && bytes < trailBytes; upTo--) {
             bytes += entryAt(upTo).sizeBytes();
         }
-        log.setSnapshot(Model.snapshot(checkpoint), upTo);
+        int count = countUpTo(upTo);
+        start = count == 0 ? start : entryAt(upTo).position();
+        entries.subList(0, count).clear();
+        base = checkpoint;
+    }
+
+    int capacity() {
+        return capacity;
+    }
+
+    /** Returns the last checkpoint that the log was trimmed for, or the founding of the group. */
+    CheckpointHeader base() {
+        return base;
+    }
+
+    /** Returns the header that a checkpoint would have at an index that is not before the base. */
+    CheckpointHeader headerAt(long index) {
+        CheckpointHeader header = base;
+        for (Entry entry : entries.subList(countUpTo(base.last().index()), countUpTo(index))) {
+            header = entry.operation() instanceof Members members
+                    ? new CheckpointHeader(base.group(), entry.position(), entry.index(), members)
+                    : new CheckpointHeader(base.group(), entry.position(), header.membersIndex(), header.members());
+        }
+        return header;
+    }
+
+    void append(Entry entry) {
+        invariant(entry.index() == last().index() + 1, "entry %s is stored after %s", entry.index(), last().index());
+        entries.add(entry);
+    }
+
+    void truncateFrom(long index) {
+        entries.subList(countUpTo(index - 1), entries.size()).clear();
+    }
+
+    private int countUpTo(long index) {
+        return Math.toIntExact(index - start.index());
     }
 }

@@ -4,19 +4,18 @@ import dev.hawser.replication.checkpoint.CheckpointHeader;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Operation;
-import dev.hawser.replication.log.Position;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.impl.DefaultRaftModelFactory;
-import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between our values and the library's. */
@@ -32,6 +31,21 @@ final class Model {
         @Override
         public Object getId() {
             return server;
+        }
+    }
+
+    /** Carries an operation through the library to the store, and is empty from then on. See {@link HeapLog}. */
+    private static final class Parcel {
+        private @Nullable Operation operation;
+
+        Parcel(@Nullable Operation operation) {
+            this.operation = operation;
+        }
+
+        Operation take() {
+            Operation taken = Objects.requireNonNull(operation, "an entry is stored once");
+            operation = null;
+            return taken;
         }
     }
 
@@ -70,34 +84,34 @@ final class Model {
                 .build();
     }
 
-    static Position position(BaseLogEntry entry) {
-        return new Position(entry.getTerm(), entry.getIndex());
-    }
-
-    static Entry entry(LogEntry entry) {
+    /** Returns an entry that the library is storing, and takes the command out of the library's copy. */
+    static Entry unpack(LogEntry entry) {
         Operation operation = entry.getOperation() instanceof UpdateRaftGroupMembersOp update
                 ? members(update.getMembers(), update.getVotingMembers())
-                : (Operation) entry.getOperation();
+                : ((Parcel) entry.getOperation()).take();
         return new Entry(entry.getTerm(), entry.getIndex(), operation);
     }
 
-    static List<LogEntry> logEntries(List<Entry> entries) {
+    /** Returns entries for the library. Those that are stored already come without their commands. */
+    static List<LogEntry> logEntries(List<Entry> entries, boolean stored) {
         List<LogEntry> translated = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
+            boolean isLeftOut = stored && !(entry.operation() instanceof Members);
             translated.add(FACTORY.createLogEntryBuilder()
                     .setTerm(entry.term())
                     .setIndex(entry.index())
-                    .setOperation(operation(entry.operation()))
+                    .setOperation(isLeftOut ? new Parcel(null) : pack(entry.operation()))
                     .build());
         }
         return translated;
     }
 
-    static Object operation(Operation operation) {
+    static Object pack(Operation operation) {
         if (!(operation instanceof Members members)) {
-            return operation;
+            return new Parcel(operation);
         }
-        // A change names nobody. A node that replayed its own removal would stop, though it was added again later.
+        // Our entries hold the new members, and not who came or went. That matters: a node that replayed its own
+        // removal would stop, though it was added again later.
         return FACTORY.createUpdateRaftGroupMembersOpBuilder()
                 .setMembers(endpoints(members.all()))
                 .setVotingMembers(endpoints(members.voters()))

@@ -1,10 +1,10 @@
 package dev.hawser.replication.raft;
 
+import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Operation;
 import dev.hawser.replication.wal.GroupLog;
 import io.microraft.RaftEndpoint;
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -14,37 +14,84 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
- * The world as the library sees it. The library swallows whatever its callbacks throw, so these only take notes, and
- * the real work is done after it has returned.
+ * What the library asks its caller for: an executor, a clock, a transport, a store and a state machine. The library
+ * swallows whatever these throw, so they only take notes, and the real work is done after it has returned.
+ *
+ * <p>The library expects the store to block until a write is durable, and a loop must not block. So the store returns at
+ * once, and whatever would vouch for the write waits instead: the messages in the outbox, and the submitted tasks, by
+ * which a leader counts its own copy.
  */
-final class Ports implements RaftNodeExecutor, Transport, StateMachine, InternalCommitAware, RaftStore {
-    private final GroupLog log;
-    private final LongConsumer onCommitted;
-    private final ArrayDeque<Sent> outbox = new ArrayDeque<>();
-    private long trimmedIndex;
+final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMachine, RaftStore {
+    /** How long the library waits before it repeats a request to a follower, in steps of this length. */
+    private static final long RETRY_STEP_MILLIS = 250;
+
+    private final HeapLog heap;
+    private final GroupLog disk;
+    private final List<Sent> outbox = new ArrayList<>();
+    private final ArrayDeque<Runnable> submitted = new ArrayDeque<>();
+    private final List<Timer> timers = new ArrayList<>();
+    private final ArrayDeque<Runnable> retries = new ArrayDeque<>();
+    private long timerMillis;
+    private long clockMillis;
+    private long commitIndex;
 
     record Sent(int to, RaftMessage message) {}
 
-    Ports(GroupLog log, long trimmedIndex, LongConsumer onCommitted) {
-        this.log = log;
-        this.trimmedIndex = trimmedIndex;
-        this.onCommitted = onCommitted;
+    private record Timer(long dueMillis, Runnable task) {}
+
+    Ports(HeapLog heap, GroupLog disk, long clockMillis) {
+        this.heap = heap;
+        this.disk = disk;
+        this.clockMillis = clockMillis;
     }
 
-    ArrayDeque<Sent> outbox() {
+    List<Sent> outbox() {
         return outbox;
     }
 
-    /** Returns the last index that is no longer in the heap. */
-    long trimmedIndex() {
-        return trimmedIndex;
+    /** Returns the last command or no-op that the library has committed. */
+    long commitIndex() {
+        return commitIndex;
+    }
+
+    void advance(long timersByMillis, long clockByMillis) {
+        timerMillis += timersByMillis;
+        clockMillis += clockByMillis;
+    }
+
+    /** Runs the oldest timer that is due, and tells whether there was one. */
+    boolean runDueTimer() {
+        for (int i = 0; i < timers.size(); i++) {
+            if (timers.get(i).dueMillis() <= timerMillis) {
+                timers.remove(i).task().run();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Lets one step of the library's wait for its followers' answers pass. */
+    void runRetryStep() {
+        runAll(retries);
+    }
+
+    void runSubmitted() {
+        runAll(submitted);
+    }
+
+    private static void runAll(ArrayDeque<Runnable> tasks) {
+        for (int left = tasks.size(); left > 0; left--) {
+            tasks.remove().run();
+        }
     }
 
     @Override
@@ -54,12 +101,26 @@ final class Ports implements RaftNodeExecutor, Transport, StateMachine, Internal
 
     @Override
     public void submit(Runnable task) {
-        // Only the leader's flush comes this way, and it would count entries as durable before they are.
+        submitted.add(task);
     }
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        // The library's timers count whole seconds, and count a pause as the leader's silence. We keep our own.
+        if (unit.toMillis(delay) == RETRY_STEP_MILLIS) {
+            retries.add(task);
+        } else {
+            timers.add(new Timer(timerMillis + unit.toMillis(delay), task));
+        }
+    }
+
+    @Override
+    public Instant instant() {
+        return Instant.ofEpochMilli(clockMillis);
+    }
+
+    @Override
+    public long millis() {
+        return clockMillis;
     }
 
     @Override
@@ -74,23 +135,18 @@ final class Ports implements RaftNodeExecutor, Transport, StateMachine, Internal
 
     @Override
     public Object runOperation(long index, Object operation) {
-        onCommitted.accept(index);
+        commitIndex = index;
         return operation;
     }
 
     @Override
-    public void onInternalCommit(long index) {
-        onCommitted.accept(index);
-    }
-
-    @Override
     public Object getNewTermOperation() {
-        return new Operation.Noop();
+        return Model.pack(new Operation.Noop());
     }
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunks) {
-        // Never called; see Nodes.SNAPSHOT_INTERVAL.
+        // The library's snapshots are empty, and only trim its log. Checkpoints are written and sent without it.
     }
 
     @Override
@@ -100,22 +156,27 @@ final class Ports implements RaftNodeExecutor, Transport, StateMachine, Internal
 
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        log.setVote(state.getTerm(), Model.server(state.getVotedFor()));
+        disk.setVote(state.getTerm(), Model.server(state.getVotedFor()));
     }
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        entries.forEach(entry -> log.append(Model.entry(entry)));
+        for (LogEntry stored : entries) {
+            Entry entry = Model.unpack(stored);
+            heap.append(entry);
+            disk.append(entry);
+        }
     }
 
     @Override
     public void truncateLogEntriesFrom(long index) {
-        log.truncateFrom(index);
+        heap.truncateFrom(index);
+        disk.truncateFrom(index);
     }
 
     @Override
     public void truncateLogEntriesUntil(long index) {
-        trimmedIndex = index;
+        // Entries are dropped only once a checkpoint is durable.
     }
 
     @Override

@@ -9,59 +9,69 @@ import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Operation;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Message;
+import dev.hawser.replication.message.Message.Ballot;
 import dev.hawser.replication.wal.GroupLog;
-import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.RaftGroupMembersState;
-import io.microraft.impl.state.RaftState;
-import io.microraft.model.log.LogEntry;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
-import java.util.ArrayList;
-import java.util.Collection;
+import io.microraft.report.RaftGroupMembers;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
-import java.util.function.LongSupplier;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A MicroRaft node as a passive object: it has no timers, and each call runs to its end. The library decides terms,
- * votes, log matching, commits and members. The caller decides when things happen, and which votes and
- * acknowledgements the library gets to see.
+ * A MicroRaft node without threads: each call runs to its end. The library elects, counts, commits, changes members and
+ * hands over the lead. The caller is its network and its clock. So it may delay, drop or repeat a message, or carry only
+ * a slice of an append, but every message that it hands in was made by another node of the library.
  */
 public final class Raft {
-    /** What {@link #append} returns when the entries do not fit onto the log. */
-    public static final long MISMATCH = -1;
+    /** The library never waits longer for a follower's answer than this many steps. */
+    private static final int MAX_RETRY_STEPS = 8;
 
-    /** A match index that counts for nothing. At 0, the library would send probes instead of entries. */
-    private static final long UNCOUNTED = -1;
-
+    private final int self;
     private final int group;
-    private final Ports ports;
-    private final RaftNodeImpl node;
-    private final RaftState state;
+    private final GroupLog disk;
+    private final ReplicationSettings settings;
     private final HeapLog log;
-    private @Nullable RaftGroupMembersState membersSource;
+    private Ports ports;
+    private RaftNode node;
+    private @Nullable RaftGroupMembers membersSource;
     private Members members;
+    private long earlierCommitIndex;
+    private CompletableFuture<?> handover = CompletableFuture.completedFuture(null);
 
-    /** Takes what a leader wants to send. */
+    /** A leader's wish to send a follower the entries after one position and up to an index. There may be none. */
+    public record Request(long sequence, Position previous, long commitIndex, long lastIndex) {}
+
+    /** Takes what the library wants to send, other than answers. */
     public interface Sender {
-        void sendEntries(int to, Message.Append append);
+        void sendEntries(int to, Request request);
 
-        void sendCheckpoint(int to, long sequence);
+        /** Says that a follower can go on only from a checkpoint that includes the index. */
+        void sendCheckpoint(int to, long index);
+
+        void askForVote(int to, Ballot ballot, Position last);
+
+        void askToTakeOver(int to, Position last);
     }
 
     /**
-     * Starts a follower.
+     * Starts a follower, or a sole founder, which leads at once.
      *
      * @param base what the entries follow: a checkpoint, or the founding of the group
-     * @param onCommitted takes each committed entry once, within the library, so it must only take note of it
+     * @param mayLeadAlone whether a sole founder may take itself for the whole group
      */
     public Raft(
             int self,
@@ -69,25 +79,48 @@ public final class Raft {
             List<Entry> entries,
             GroupLog disk,
             ReplicationSettings settings,
-            LongSupplier nowMicros,
-            Consumer<Entry> onCommitted) {
-        group = base.group();
+            boolean mayLeadAlone) {
+        this.self = self;
+        this.group = base.group();
+        this.disk = disk;
+        this.settings = settings;
         members = base.members();
-        ports = new Ports(disk, base.last().index(), index -> onCommitted.accept(committed(index)));
-        int capacity = 2 * settings.checkpointEntries() + entries.size();
-        node = Nodes.build(
-                self,
-                base,
-                disk.state(),
-                entries,
-                capacity,
-                ports,
-                nowMicros,
-                settings.electionTimeoutMicros() * 2 / 3);
-        state = node.state();
-        log = new HeapLog(state.log(), ports);
+        log = new HeapLog(base, entries, 2 * settings.checkpointEntries() + entries.size());
+        start(base, mayLeadAlone);
+    }
+
+    private void start(CheckpointHeader from, boolean mayLeadAlone) {
+        // A sole founder elects itself within start() and without a message, so no gate could stop it.
+        Members initial = from.membersIndex() == 0 && from.members().isSoleVoter(self) && !mayLeadAlone
+                ? new Members(List.of(Model.NOBODY), List.of())
+                : from.members();
+        long index = from.last().index();
+        RaftConfig config = Nodes.config(settings, index, log.capacity());
+        earlierCommitIndex = Math.max(earlierCommitIndex, index);
+        handover = CompletableFuture.completedFuture(null);
+        ports = new Ports(log, disk, loyaltyMillis(config));
+        node = Nodes.build(self, initial, from, disk.state(), log.entriesAfter(index), config, ports);
         node.start().join();
-        ports.outbox().clear();
+    }
+
+    /** Starts a new node from what the last one stored, as a crash would. It is a follower in this term or a later one. */
+    public void restart(int term, boolean mayLeadAlone) {
+        earlierCommitIndex = commitIndex();
+        if (term > term()) {
+            disk.setVote(term, Model.NOBODY);
+        }
+        start(log.base(), mayLeadAlone);
+    }
+
+    /** Starts a new node that knows what a leader's checkpoint proves: that the log is committed up to this entry. */
+    public void restartAt(long committedIndex) {
+        earlierCommitIndex = commitIndex();
+        start(log.headerAt(Math.max(committedIndex, log.base().last().index())), false);
+    }
+
+    /** Tells whether the node was started as a sole founder that may not lead, and has heard of no members since. */
+    public boolean knowsNoMembers() {
+        return node.getEffectiveMembers().getVotingMembers().contains(Model.endpoint(Model.NOBODY));
     }
 
     public HeapLog log() {
@@ -95,209 +128,274 @@ public final class Raft {
     }
 
     public int term() {
-        return state.term();
+        return node.getTerm().getTerm();
     }
 
     /** Returns the leader of the current term, or 0. */
     public int leader() {
-        return Model.server(state.leader());
+        return Model.server(node.getTerm().getLeaderEndpoint());
     }
 
     public boolean isLeader() {
-        return state.role() == RaftRole.LEADER;
-    }
-
-    public boolean isCandidate() {
-        return state.role() == RaftRole.CANDIDATE;
+        return leader() == self;
     }
 
     public long commitIndex() {
-        return state.commitIndex();
+        long reported = Math.max(ports.commitIndex(), node.getCommittedMembers().getLogIndex());
+        return Math.max(earlierCommitIndex, reported);
     }
 
     /** Returns the members by the newest entry, committed or not. */
     public Members members() {
-        RaftGroupMembersState effective = state.effectiveGroupMembers();
+        RaftGroupMembers effective = node.getEffectiveMembers();
         if (!effective.equals(membersSource)) {
             membersSource = effective;
-            members = Model.members(effective.getMembers(), effective.getVotingMembers());
+            members = knowsNoMembers()
+                    ? log.base().members()
+                    : Model.members(effective.getMembers(), effective.getVotingMembers());
         }
         return members;
     }
 
     public boolean isChangingMembers() {
-        return state.effectiveGroupMembers().getLogIndex()
-                != state.committedGroupMembers().getLogIndex();
+        return node.getEffectiveMembers().getLogIndex()
+                != node.getCommittedMembers().getLogIndex();
     }
 
-    /** Becomes a follower without a leader, in this term or a later one. */
-    public void follow(int term) {
-        node.toFollower(term);
-        ports.outbox().clear();
+    /**
+     * Lets time pass. A leader's clock stands still, because the library hears from a follower only when its disk has
+     * synced, and would take a slow disk for a dead server. See {@link #timeOutFollowers}.
+     */
+    public void advance(long micros) {
+        long millis = micros * Nodes.HEARTBEAT_MILLIS / settings.heartbeatMicros();
+        ports.advance(millis, isLeader() ? 0 : millis);
     }
 
-    /** Takes a leader's entries, and returns the index up to which the logs now match, or {@link #MISMATCH}. */
-    public long append(int leader, int term, Position previous, long commitIndex, List<Entry> entries) {
+    /** Moves a leader's clock past its followers' answers, so that its next heartbeat makes it step down. */
+    public void timeOutFollowers() {
+        ports.advance(0, loyaltyMillis(node.getConfig()));
+    }
+
+    /** Runs the library's timers that are due, but stops when one has changed the term or ended a leadership. */
+    public void runDueTimers() {
+        int term = term();
+        boolean wasLeader = isLeader();
+        boolean ranTimer = true;
+        while (ranTimer && term() == term && isLeader() == wasLeader) {
+            ranTimer = ports.runDueTimer();
+        }
+    }
+
+    /** Ends a leader's wait for its followers' answers, so that it makes a new request for each that it waited for. */
+    public void retry() {
+        for (int step = 0; step < MAX_RETRY_STEPS; step++) {
+            ports.runRetryStep();
+        }
+    }
+
+    /** Lets a leader count its own log, all of which must be durable. */
+    public void countOwnLog() {
+        ports.runSubmitted();
+    }
+
+    /** Takes a leader's entries, and returns the library's answer: an {@code Ack} or a {@code Mismatch}. */
+    public Message append(int leader, int term, Message.Append append) {
         RaftMessage answer = ask(Model.FACTORY
                 .createAppendEntriesRequestBuilder()
                 .setGroupId(group)
                 .setSender(Model.endpoint(leader))
                 .setTerm(term)
-                .setPreviousLogTerm(previous.term())
-                .setPreviousLogIndex(previous.index())
-                .setCommitIndex(commitIndex)
-                .setLogEntries(Model.logEntries(entries))
+                .setPreviousLogTerm(append.previous().term())
+                .setPreviousLogIndex(append.previous().index())
+                .setCommitIndex(append.commitIndex())
+                .setLogEntries(Model.logEntries(append.entries(), false))
+                .setFlowControlSequenceNumber(append.sequence())
                 .build());
-        invariant(
-                state.lastApplied() == commitIndex(),
-                "the library stopped at %s of %s",
-                state.lastApplied(),
-                commitIndex());
-        return answer instanceof AppendEntriesSuccessResponse success
-                ? Math.min(success.getLastLogIndex(), previous.index() + entries.size())
-                : MISMATCH;
+        if (!isLeader()) {
+            ports.runSubmitted();
+        }
+        if (answer instanceof AppendEntriesSuccessResponse success) {
+            return new Message.Ack(success.getFlowControlSequenceNumber(), success.getLastLogIndex());
+        }
+        var failure = (AppendEntriesFailureResponse) answer;
+        return new Message.Mismatch(
+                failure.getFlowControlSequenceNumber(),
+                failure.getExpectedNextIndex() - 1,
+                log.last().index());
     }
 
-    /** Tells whether it would vote for the candidate in the term. */
-    public boolean poll(int candidate, int term, Position last) {
-        RaftMessage answer = ask(Model.FACTORY
-                .createPreVoteRequestBuilder()
+    public void onAck(int follower, int term, Message.Ack ack) {
+        node.handle(Model.FACTORY
+                .createAppendEntriesSuccessResponseBuilder()
                 .setGroupId(group)
-                .setSender(Model.endpoint(candidate))
+                .setSender(Model.endpoint(follower))
                 .setTerm(term)
-                .setLastLogTerm(last.term())
-                .setLastLogIndex(last.index())
+                .setLastLogIndex(ack.index())
+                .setFlowControlSequenceNumber(ack.sequence())
                 .build());
-        return ((PreVoteResponse) answer).isGranted();
     }
 
-    /** Votes for the candidate, or refuses to. A loyal replica refuses while it hears from a leader. */
-    public boolean vote(int candidate, int term, Position last, boolean loyal) {
-        RaftMessage answer = ask(Model.FACTORY
+    public void onMismatch(int follower, int term, Message.Mismatch mismatch) {
+        node.handle(Model.FACTORY
+                .createAppendEntriesFailureResponseBuilder()
+                .setGroupId(group)
+                .setSender(Model.endpoint(follower))
+                .setTerm(term)
+                .setExpectedNextIndex(mismatch.previousIndex() + 1)
+                .setFlowControlSequenceNumber(mismatch.sequence())
+                .build());
+    }
+
+    /** Takes a request for a vote in the term, and returns the library's answer. */
+    public Message.Vote vote(int candidate, int term, Message.VoteRequest request) {
+        if (request.ballot() == Ballot.POLL) {
+            var answer = (PreVoteResponse) ask(Model.FACTORY
+                    .createPreVoteRequestBuilder()
+                    .setGroupId(group)
+                    .setSender(Model.endpoint(candidate))
+                    .setTerm(term)
+                    .setLastLogTerm(request.last().term())
+                    .setLastLogIndex(request.last().index())
+                    .build());
+            return new Message.Vote(request.round(), answer.getTerm(), answer.isGranted());
+        }
+        var answer = (VoteResponse) ask(Model.FACTORY
                 .createVoteRequestBuilder()
                 .setGroupId(group)
                 .setSender(Model.endpoint(candidate))
                 .setTerm(term)
-                .setLastLogTerm(last.term())
-                .setLastLogIndex(last.index())
-                .setSticky(loyal)
+                .setLastLogTerm(request.last().term())
+                .setLastLogIndex(request.last().index())
+                .setSticky(request.ballot() == Ballot.ELECTION)
                 .build());
-        return ((VoteResponse) answer).isGranted();
+        return new Message.Vote(request.round(), answer.getTerm(), answer.isGranted());
     }
 
-    /** Begins the next term, and votes for itself. */
-    public void stand() {
-        node.toCandidate(true);
+    public void onVote(int voter, Ballot ballot, Message.Vote vote) {
+        node.handle(
+                ballot == Ballot.POLL
+                        ? Model.FACTORY
+                                .createPreVoteResponseBuilder()
+                                .setGroupId(group)
+                                .setSender(Model.endpoint(voter))
+                                .setTerm(vote.term())
+                                .setGranted(vote.granted())
+                                .build()
+                        : Model.FACTORY
+                                .createVoteResponseBuilder()
+                                .setGroupId(group)
+                                .setSender(Model.endpoint(voter))
+                                .setTerm(vote.term())
+                                .setGranted(vote.granted())
+                                .build());
+    }
+
+    public void onTakeOver(int leader, int term, Message.TakeOver request) {
+        node.handle(Model.FACTORY
+                .createTriggerLeaderElectionRequestBuilder()
+                .setGroupId(group)
+                .setSender(Model.endpoint(leader))
+                .setTerm(term)
+                .setLastLogTerm(request.last().term())
+                .setLastLogIndex(request.last().index())
+                .build());
+    }
+
+    /** Tells whether a leader's log takes another entry now. */
+    public boolean mayAppend() {
+        return log.room() > 0 && !isHandingOver();
+    }
+
+    /** Appends an entry to a leader's log, and returns it. */
+    public Entry replicate(Operation operation) {
+        accepted(node.replicate(Model.pack(operation)));
+        return log.entryAt(log.last().index());
+    }
+
+    /** Adds a learner, promotes one, or removes a member: whichever leads to these members. */
+    public void changeMembers(Members next) {
+        Members current = members();
+        for (int server : current.all()) {
+            if (!next.all().contains(server)) {
+                change(server, MembershipChangeMode.REMOVE_MEMBER);
+            } else if (current.learners().contains(server) && next.voters().contains(server)) {
+                change(server, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+            }
+        }
+        for (int server : next.learners()) {
+            RaftEndpoint learner = Model.endpoint(server);
+            if (current.all().contains(server)) {
+                continue;
+            } else if (node.getInitialMembers().getMembers().contains(learner)) {
+                // The library refuses a learner that the node began with, but takes the same change as an entry.
+                replicate(next);
+            } else {
+                change(server, MembershipChangeMode.ADD_LEARNER);
+            }
+        }
+    }
+
+    public void handOver(int successor) {
+        handover = node.transferLeadership(Model.endpoint(successor));
+    }
+
+    /** Runs the library's check on a handover that has ended. Held until this node leads again, it would log an error. */
+    public void endHandover() {
+        ports.advance(Nodes.HEARTBEAT_MILLIS, 0);
+        runDueTimers();
+    }
+
+    public boolean isHandingOver() {
+        return !handover.isDone();
+    }
+
+    /** Passes on what the library wants to send. What it made in an earlier term is dropped. */
+    public void drain(Sender sender) {
+        invariant(node.getStatus() != RaftNodeStatus.TERMINATED, "the library runs group %s; see its log", group);
+        for (Ports.Sent sent : ports.outbox()) {
+            RaftMessage message = sent.message();
+            if (message.getTerm() != (message instanceof PreVoteRequest ? term() + 1 : term())) {
+                continue;
+            }
+            if (message instanceof AppendEntriesRequest append) {
+                var previous = new Position(append.getPreviousLogTerm(), append.getPreviousLogIndex());
+                long lastIndex = previous.index() + append.getLogEntries().size();
+                sender.sendEntries(
+                        sent.to(),
+                        new Request(
+                                append.getFlowControlSequenceNumber(), previous, append.getCommitIndex(), lastIndex));
+            } else if (message instanceof InstallSnapshotRequest install) {
+                sender.sendCheckpoint(sent.to(), install.getSnapshotIndex());
+            } else if (message instanceof PreVoteRequest poll) {
+                sender.askForVote(sent.to(), Ballot.POLL, new Position(poll.getLastLogTerm(), poll.getLastLogIndex()));
+            } else if (message instanceof VoteRequest vote) {
+                Ballot ballot = vote.isSticky() ? Ballot.ELECTION : Ballot.HANDOVER;
+                sender.askForVote(sent.to(), ballot, new Position(vote.getLastLogTerm(), vote.getLastLogIndex()));
+            } else if (message instanceof TriggerLeaderElectionRequest trigger) {
+                sender.askToTakeOver(sent.to(), new Position(trigger.getLastLogTerm(), trigger.getLastLogIndex()));
+            }
+        }
         ports.outbox().clear();
     }
 
-    /** Gives a candidate the votes of others, which with its own make it the leader. */
-    public void win(Collection<Integer> voters) {
-        if (state.candidateState().isMajorityGranted()) {
-            node.toLeader();
-        }
-        for (int voter : voters) {
-            if (isCandidate()) {
-                node.handle(Model.FACTORY
-                        .createVoteResponseBuilder()
-                        .setGroupId(group)
-                        .setSender(Model.endpoint(voter))
-                        .setTerm(term())
-                        .setGranted(true)
-                        .build());
-            }
-        }
-        invariant(isLeader() && log.last().term() == term(), "the votes of %s opened a term", voters);
+    private void change(int server, MembershipChangeMode mode) {
+        accepted(node.changeMembership(
+                Model.endpoint(server), mode, node.getCommittedMembers().getLogIndex()));
     }
 
-    /** Appends an entry to a leader's log, which must have room, and returns it. */
-    public Entry replicate(Operation operation) {
-        long index = state.log().lastLogOrSnapshotIndex() + 1;
-        var outcome = node.replicate(Model.operation(operation));
+    private static void accepted(CompletableFuture<?> outcome) {
         invariant(!outcome.isCompletedExceptionally(), "the library refused an entry: %s", outcome);
-        return new Entry(term(), index, operation);
-    }
-
-    /** Commits what the library's quorum holds, going by the leader's own durable index and the followers' given. */
-    public void commit(long ownIndex, IntToLongFunction indexOfFollower) {
-        state.leaderState().getFollowerStates().forEach((follower, progress) -> {
-            long index = indexOfFollower.applyAsLong(Model.server(follower));
-            progress.matchIndex(index > 0 ? index : UNCOUNTED);
-        });
-        if (ownIndex > state.leaderState().flushedLogIndex()) {
-            state.leaderState().flushedLogIndex(ownIndex);
-        }
-        node.tryAdvanceCommitIndex();
-    }
-
-    /** Ends the wait for a follower's answer, and sends it what follows the index, if anything does. */
-    public void sendAfter(int follower, long index) {
-        FollowerState progress = progress(follower);
-        if (progress.matchIndex() == 0) {
-            progress.matchIndex(UNCOUNTED);
-        }
-        resume(follower, progress, index);
-    }
-
-    /** Forgets what a follower was known to hold, and asks whether its log matches at the index. */
-    public void probe(int follower, long index) {
-        FollowerState progress = progress(follower);
-        progress.matchIndex(0);
-        resume(follower, progress, index);
-    }
-
-    /** Passes on what the leader wants to send, cutting each append short after about so many bytes. */
-    public void drain(Sender sender, long maxAppendBytes) {
-        for (Ports.Sent sent = ports.outbox().poll();
-                sent != null;
-                sent = ports.outbox().poll()) {
-            // An append without a sequence is empty, and only repeats the commit index, which beats do more sparingly.
-            if (sent.message() instanceof AppendEntriesRequest request && request.getFlowControlSequenceNumber() != 0) {
-                sender.sendEntries(sent.to(), translate(request, maxAppendBytes));
-            } else if (sent.message() instanceof InstallSnapshotRequest request) {
-                sender.sendCheckpoint(sent.to(), request.getFlowControlSequenceNumber());
-            }
-        }
-    }
-
-    private Entry committed(long index) {
-        Entry entry = log.entryAt(index);
-        if (index % Nodes.SNAPSHOT_INTERVAL == 0) {
-            log.forestallSnapshot(new CheckpointHeader(group, entry.position(), 0, members()));
-        }
-        return entry;
-    }
-
-    private static Message.Append translate(AppendEntriesRequest request, long maxBytes) {
-        List<Entry> entries = new ArrayList<>();
-        long bytes = 0;
-        for (LogEntry logEntry : request.getLogEntries()) {
-            if (bytes >= maxBytes) {
-                break;
-            }
-            Entry entry = Model.entry(logEntry);
-            entries.add(entry);
-            bytes += entry.sizeBytes();
-        }
-        var previous = new Position(request.getPreviousLogTerm(), request.getPreviousLogIndex());
-        return new Message.Append(request.getFlowControlSequenceNumber(), previous, request.getCommitIndex(), entries);
-    }
-
-    private FollowerState progress(int follower) {
-        return state.leaderState().getFollowerState(Model.endpoint(follower));
-    }
-
-    private void resume(int follower, FollowerState progress, long index) {
-        progress.nextIndex(index + 1);
-        progress.resetRequestBackoff();
-        node.sendAppendEntriesRequest(Model.endpoint(follower));
     }
 
     /** Returns the library's answer to a request. If there is none, it has swallowed an exception, and logged it. */
     private RaftMessage ask(RaftMessage request) {
-        invariant(ports.outbox().isEmpty(), "nothing waits to be sent between steps");
+        int waiting = ports.outbox().size();
         node.handle(request);
-        invariant(!ports.outbox().isEmpty(), "the library failed on %s", request.getClass());
-        return ports.outbox().remove().message();
+        invariant(ports.outbox().size() > waiting, "the library failed on %s", request.getClass());
+        return ports.outbox().remove(waiting).message();
+    }
+
+    private static long loyaltyMillis(RaftConfig config) {
+        return config.getLeaderHeartbeatTimeoutSecs() * Nodes.HEARTBEAT_MILLIS;
     }
 }

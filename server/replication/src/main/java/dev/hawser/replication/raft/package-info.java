@@ -1,6 +1,6 @@
 /**
- * The only package that knows MicroRaft. It reaches into the library's {@code impl} classes, so the library's version
- * is pinned. The reasons are in journal/raft-library.md.
+ * The only package that knows MicroRaft, which it uses through its public interfaces alone. docs/replication.md says
+ * what the library decides, and what we do around it.
  */
 @NullMarked
 package dev.hawser.replication.raft;

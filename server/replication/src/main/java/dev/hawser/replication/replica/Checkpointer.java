@@ -93,7 +93,7 @@ final class Checkpointer {
             return;
         }
         boolean canWrite = applier.checkpointIndex() > newest.index();
-        if (!log.continuesFrom(newest.index()) || (canWrite && 4 * logBytes() >= newest.sizeBytes())) {
+        if (canWrite && 4 * logBytes() >= newest.sizeBytes()) {
             wanted = true;
         } else {
             List<Entry> entries = log.entriesAfter(newest.index());
@@ -102,14 +102,24 @@ final class Checkpointer {
         }
     }
 
-    /** Returns the checkpoint from which a follower can go on with this log, or null until there is one. */
+    /** Returns a checkpoint that includes the index, or null until there is one. */
     @Nullable
-    StoredCheckpoint toOffer() {
-        if (spoiled || !log.continuesFrom(newest.index())) {
-            wanted = true;
+    StoredCheckpoint toOffer(long index) {
+        if (spoiled || newest.index() < index) {
+            wanted |= spoiled || canInclude(index);
             return null;
         }
         return newest;
+    }
+
+    /** Tells whether the newest checkpoint includes the index, or one that is written now would. */
+    boolean canInclude(long index) {
+        return Math.max(applier.checkpointIndex(), newest.index()) >= index;
+    }
+
+    /** Tells whether no checkpoint can include the index until more than this is committed. */
+    boolean isStuckBefore(long index, long commitIndex) {
+        return applier.index() == commitIndex && !canInclude(index);
     }
 
     /** Notes that a checkpoint's file is damaged, and tells whether that is news. */

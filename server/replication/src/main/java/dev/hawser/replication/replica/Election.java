@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
@@ -8,14 +9,13 @@ import dev.hawser.replication.raft.Raft;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a replica stands for election, and whom it backs. A candidate first polls the voters, and begins a term
- * only if it would win, so a replica that was cut off or has just started disturbs nobody.
+ * The gate through which the library's elections pass. It keeps a replica that may have lost its disk from voting or
+ * standing, and holds the library's timers until it is this replica's turn to stand.
  */
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
@@ -23,27 +23,33 @@ final class Election {
 
     private final Context context;
     private final Raft raft;
-    private final Consumer<Map<Integer, Long>> onWon;
     private final Map<Integer, Long> heardAtMicros = new TreeMap<>();
+    private final Map<Integer, Long> incarnations = new TreeMap<>();
     private @Nullable Tally tally;
     private long deadlineMicros;
-    private long askedAtMicros;
     private int lostInARow;
     private int votesBeingSynced;
     private boolean hasReportedLoss;
-    private boolean retired;
 
-    Election(Context context, Raft raft, Consumer<Map<Integer, Long>> onWon) {
+    Election(Context context, Raft raft) {
         this.context = context;
         this.raft = raft;
-        this.onWon = onWon;
     }
 
-    void retire() {
-        retired = true;
+    /** Tells whether a replica with these members and this log may become the leader. */
+    static boolean mayStand(Context context, Members members, Position last) {
+        return members.voters().contains(context.self)
+                && (last.index() > 0 || context.mayBeNew())
+                && mayBack(context, last)
+                && !(members.isSoleVoter(context.self) && context.log.isIncomplete());
     }
 
-    void heardFrom(int server) {
+    private static boolean mayBack(Context context, Position last) {
+        return !context.isRejoining() || !last.isBefore(context.log.state().floor());
+    }
+
+    void heardFrom(int server, long incarnation) {
+        incarnations.put(server, incarnation);
         heardAtMicros.put(server, context.listenedMicros());
     }
 
@@ -53,6 +59,11 @@ final class Election {
                 .filter(voter ->
                         voter != context.self && heardAtMicros.getOrDefault(voter, Long.MIN_VALUE) < sinceMicros)
                 .toList();
+    }
+
+    /** Returns the leader, or 0 if there is none or it has been silent for too long. */
+    int leader() {
+        return raft.isLeader() || context.listenedMicros() < deadlineMicros ? raft.leader() : 0;
     }
 
     /** Gives the leader, present or expected, a full timeout. Voters wait their turn, so that votes seldom split. */
@@ -71,6 +82,16 @@ final class Election {
         }
     }
 
+    /** Ends the round that this replica has won, and returns each voter's incarnation if all of them voted. */
+    Map<Integer, Long> onWon() {
+        Tally won = tally;
+        tally = null;
+        lostInARow = 0;
+        return won != null && won.ballot() != Ballot.POLL && won.term() == raft.term()
+                ? won.unanimousIncarnations()
+                : new TreeMap<>();
+    }
+
     void onStepDown() {
         // Having given up of its own accord, in its own term, it is the best candidate for a unanimous election.
         if (context.log.state().votedFor() == context.self) {
@@ -81,22 +102,37 @@ final class Election {
     }
 
     void tick() {
-        long now = context.listenedMicros();
-        if (votesBeingSynced > 0) {
+        if (raft.isLeader() || votesBeingSynced > 0 || context.listenedMicros() < deadlineMicros || !mayStand()) {
             return;
         }
-        if (now >= deadlineMicros) {
-            if (raft.leader() != 0) {
-                raft.follow(raft.term());
+        if (raft.knowsNoMembers()) {
+            raft.restart(raft.term(), true);
+        }
+        raft.runDueTimers();
+    }
+
+    /** Carries the library's request for a vote, if this replica may stand. */
+    void ask(int voter, Ballot ballot, Position last) {
+        long now = context.listenedMicros();
+        if (!mayStand() || (ballot == Ballot.POLL && now < deadlineMicros)) {
+            return;
+        }
+        Tally round = tally;
+        if (round == null
+                || round.ballot() != ballot
+                || round.term() != raft.term()
+                || now - round.startMicros() >= 2 * timeoutMicros()) {
+            round = new Tally(context, ballot, raft.term(), raft.members(), incarnations);
+            tally = round;
+            if (ballot != Ballot.POLL) {
+                awaitVotes(round);
             }
-            if (mayStand()) {
-                deadlineMicros = now + 2 * timeoutMicros();
-                canvass(begin(Ballot.POLL, Map.of()));
-            }
-        } else if (tally != null
-                && tally.ballot() == Ballot.POLL
-                && now - askedAtMicros >= context.settings.heartbeatMicros()) {
-            canvass(tally);
+        }
+        var request = new Message.VoteRequest(round.round(), ballot, last);
+        if (ballot == Ballot.POLL) {
+            context.send(voter, request);
+        } else {
+            context.sendWhenSynced(voter, request);
         }
     }
 
@@ -104,58 +140,52 @@ final class Election {
         boolean isPoll = request.ballot() == Ballot.POLL;
         int term = isPoll ? envelope.term() + 1 : envelope.term();
         // The library repeats a vote without looking at the log again, but a candidate may since have lost its own.
-        boolean termIsOpen = term > raft.term()
-                || (term == raft.term() && context.log.state().votedFor() == 0);
-        if (!termIsOpen || !mayBack(request.last())) {
-            context.send(candidate, new Message.Vote(request.round(), false));
-        } else if (isPoll) {
-            boolean granted = !outranks(candidate, request.last()) && raft.poll(candidate, term, request.last());
-            context.send(candidate, new Message.Vote(request.round(), granted));
-        } else if (raft.vote(candidate, term, request.last(), request.ballot() == Ballot.ELECTION)) {
-            context.sendWhenSynced(candidate, new Message.Vote(request.round(), true));
+        boolean hasVoted = term == raft.term() && context.log.state().votedFor() != 0;
+        if (hasVoted || !mayBack(context, request.last()) || (isPoll && outranks(candidate, request.last()))) {
+            context.send(candidate, new Message.Alive());
+            return;
+        }
+        Message.Vote vote = raft.vote(candidate, term, request);
+        if (isPoll || !vote.granted()) {
+            context.send(candidate, vote);
+        } else {
+            context.sendWhenSynced(candidate, vote);
             tally = null;
             afterSyncingVote(this::waitForLeader);
-        } else {
-            context.send(candidate, new Message.Vote(request.round(), false));
         }
     }
 
     void onVote(int voter, Envelope envelope, Message.Vote vote) {
-        if (tally == null || vote.round() != tally.round()) {
+        Tally round = tally;
+        if (round == null || vote.round() != round.round() || round.term() != raft.term()) {
             return;
         }
-        if (envelope.term() > raft.term()) {
-            raft.follow(envelope.term());
-            if (tally.ballot() == Ballot.POLL) {
-                deadlineMicros = context.listenedMicros();
-            }
-            tally = null;
-        } else if (vote.granted()) {
-            tally.grant(voter, envelope.incarnation(), envelope.rejoining(), envelope.incomplete());
-            count(tally);
+        if (vote.granted()) {
+            round.admit(voter, envelope, vote).forEach((from, admitted) -> raft.onVote(from, round.ballot(), admitted));
+            reportLoss(round);
+        } else if (round.ballot() == Ballot.POLL) {
+            onRefusal(envelope.term());
+        } else {
+            raft.onVote(voter, round.ballot(), vote);
+        }
+    }
+
+    /** The library does not learn a later term from a poll that is refused, and would repeat that poll for ever. */
+    void onRefusal(int votersTerm) {
+        if (tally != null && tally.ballot() == Ballot.POLL && votersTerm > raft.term()) {
+            raft.restart(votersTerm, false);
         }
     }
 
     void onTakeOver(int from, int term, Message.TakeOver request) {
-        if (term == raft.term()
-                && from == raft.leader()
-                && request.last().equals(raft.log().last())
-                && !context.isRejoining()
-                && mayStand()) {
-            stand(Ballot.HANDOVER, Map.of());
+        if (!context.isRejoining() && mayStand()) {
+            raft.onTakeOver(from, term, request);
         }
     }
 
     private boolean mayStand() {
-        Position last = raft.log().last();
-        return raft.members().voters().contains(context.self)
-                && (last.index() > 0 || context.mayBeNew())
-                && mayBack(last)
+        return mayStand(context, raft.members(), raft.log().last())
                 && raft.log().room() > 0;
-    }
-
-    private boolean mayBack(Position last) {
-        return !context.isRejoining() || !last.isBefore(context.log.state().floor());
     }
 
     /** Among equal logs, a cold start goes to the first voter, as founders are listed so as to spread the leaders. */
@@ -167,71 +197,31 @@ final class Election {
                 && voters.indexOf(context.self) < voters.indexOf(candidate);
     }
 
-    private Tally begin(Ballot ballot, Map<Integer, Long> polled) {
-        tally = new Tally(
-                context.loop.random().nextLong(), ballot, raft.term(), raft.members(), context.isRejoining(), polled);
-        return tally;
-    }
-
-    private void stand(Ballot ballot, Map<Integer, Long> polled) {
-        raft.stand();
-        Tally round = begin(ballot, polled);
-        long startMicros = context.listenedMicros();
+    private void awaitVotes(Tally round) {
         afterSyncingVote(() -> {
             if (round.equals(tally)) {
                 // The voters' disks are likely as slow as this one.
-                long syncMicros = context.listenedMicros() - startMicros;
+                long syncMicros = context.listenedMicros() - round.startMicros();
                 long patienceMicros = (timeoutMicros() / 2) << Math.min(lostInARow++, MAX_DOUBLINGS);
                 deadlineMicros = context.listenedMicros()
                         + 2 * syncMicros
                         + patienceMicros
                         + context.loop.random().nextLong(patienceMicros);
-                canvass(round);
             }
         });
     }
 
-    /** Stops the election clock while a vote waits for the disk, or slow disks would time out every election. */
+    /** Holds the timers while a vote waits for the disk, or slow disks would time out every election. */
     private void afterSyncingVote(Runnable next) {
         votesBeingSynced++;
         context.whenSynced(() -> {
             votesBeingSynced--;
-            if (!retired) {
-                next.run();
-            }
+            next.run();
         });
     }
 
-    private void canvass(Tally round) {
-        askedAtMicros = context.listenedMicros();
-        round.grant(context.self, context.incarnation, context.isRejoining(), context.log.isIncomplete());
-        var request = new Message.VoteRequest(
-                round.round(), round.ballot(), raft.log().last());
-        if (isCurrent(round)) {
-            for (int voter : raft.members().voters()) {
-                if (!round.granted().contains(voter)) {
-                    context.send(voter, request);
-                }
-            }
-        }
-        count(round);
-    }
-
-    private boolean isCurrent(Tally round) {
-        return round.term() == raft.term() && (round.ballot() == Ballot.POLL || raft.isCandidate());
-    }
-
-    private void count(Tally round) {
-        if (!isCurrent(round)) {
-            tally = null;
-        } else if (round.isWon() && round.ballot() == Ballot.POLL) {
-            stand(Ballot.ELECTION, round.incarnations());
-        } else if (round.isWon()) {
-            tally = null;
-            lostInARow = 0;
-            raft.win(round.granted());
-            onWon.accept(round.unanimousIncarnations());
-        } else if (!round.incompleteMajority().isEmpty() && !hasReportedLoss) {
+    private void reportLoss(Tally round) {
+        if (!round.incompleteMajority().isEmpty() && !hasReportedLoss) {
             hasReportedLoss = true;
             LOG.error(
                     "Group {} stays stopped, because servers {} have dropped damaged data, and so confirmed commits may"

@@ -1,25 +1,39 @@
 package dev.hawser.replication.replica;
 
 import dev.hawser.replication.checkpoint.StoredCheckpoint;
+import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.raft.Raft;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader knows of one follower, and the one append that it has in flight to it.
+ * A leader's link to one follower. It carries the library's requests there, and lets the answers through.
  *
- * <p>A follower that restarted may have voted in a later term and forgotten it, so its acknowledgements do not count at
- * first. The leader appends a fresh entry. Once a majority of the others has committed that, no such vote can win an
- * election any more, and the follower counts again. It may vote as soon as it holds that entry itself.
+ * <p><b>Sending.</b> Each request of the library has all that the follower has not acknowledged. The link sends the
+ * slice that is not on its way yet, with at most two in flight. A beat is the latest request without its entries.
+ *
+ * <p><b>Rejoining.</b> A follower that restarted may have voted in a later term and forgotten it, so its
+ * acknowledgements are held back at first. The leader appends a fresh entry. Once a majority of the others has committed
+ * that, no such vote can win an election any more, and the follower counts again. It may vote as soon as it holds that
+ * entry itself.
  */
 final class Follower {
     private static final int MAX_DOUBLINGS = 3;
+    private static final int APPEND_ENTRY_SIZES = 4;
     private static final long NONE = Long.MAX_VALUE;
+
+    /** The library looks for the end of a follower's log one entry per round trip. Beyond this a checkpoint is faster. */
+    private static final int MAX_PROBES = 1_000;
 
     private final Context context;
     private final Raft raft;
+    private final Checkpointer checkpointer;
+    private final long openingIndex;
     private final int server;
 
     private @Nullable Long incarnation;
@@ -27,19 +41,37 @@ final class Follower {
     private boolean counts = true;
     private long freshIndex = NONE;
 
+    /** What this incarnation has acknowledged. */
     private long ackedIndex;
+
+    /** The highest acknowledgement that the library has seen, of any incarnation. */
+    private long admittedIndex;
+
+    private Message.@Nullable Ack heldAck;
+
+    private Raft.@Nullable Request request;
+    private long sentIndex;
+    private long sentBeforeIndex;
+    private long probedIndex = NONE;
+    private boolean hasMismatched;
     private long toldCommitIndex;
+
+    /** The follower can go on only from a checkpoint that includes this index, until it has acknowledged that. */
+    private long neededIndex;
+
+    private long neededSinceMicros;
+    private long offeredIndex;
+
     private long heardAtMicros;
     private long sentAtMicros;
-    private @Nullable Flight flight;
+    private long progressAtMicros;
     private int resends;
 
-    /** An append or offer that awaits its answer. It carries the entries after one index and up to another. */
-    private record Flight(long sequence, long afterIndex, long lastIndex, long sentAtMicros) {}
-
-    Follower(Context context, Raft raft, int server) {
+    Follower(Context context, Raft raft, Checkpointer checkpointer, long openingIndex, int server) {
         this.context = context;
         this.raft = raft;
+        this.checkpointer = checkpointer;
+        this.openingIndex = openingIndex;
         this.server = server;
         this.heardAtMicros = context.listenedMicros();
     }
@@ -97,68 +129,113 @@ final class Follower {
         }
         if (restarted) {
             ackedIndex = 0;
+            heldAck = null;
             toldCommitIndex = 0;
+            neededIndex = 0;
+            offeredIndex = 0;
             resends = 0;
-            flight = null;
-            raft.probe(server, raft.log().last().index());
+            forgetFlights();
         }
     }
 
     void onAck(Message.Ack ack) {
-        if (ack.index() > raft.log().last().index()) {
+        if (ack.index() > raft.log().last().index() || ack.index() < ackedIndex) {
             return;
         }
-        ackedIndex = Math.max(ackedIndex, ack.index());
-        if (flight == null) {
-            return;
-        }
-        // An answer without progress means that its log is full. The resend timer then sets the pace.
-        boolean tookSome = ack.sequence() == flight.sequence() && ackedIndex > flight.afterIndex();
-        if (tookSome || ackedIndex >= flight.lastIndex()) {
-            flight = null;
+        if (ack.index() > ackedIndex) {
+            progressAtMicros = context.listenedMicros();
             resends = 0;
-            raft.sendAfter(server, ackedIndex);
         }
+        ackedIndex = ack.index();
+        sentIndex = Math.max(sentIndex, ackedIndex);
+        heldAck = ack;
+    }
+
+    /** Lets the library see the newest acknowledgement if it counts and is not beyond the index, and tells whether it did. */
+    boolean admitAck(long maxIndex) {
+        Message.Ack ack = heldAck;
+        if (ack == null || !counts() || ack.index() > maxIndex) {
+            return false;
+        }
+        heldAck = null;
+        admittedIndex = Math.max(admittedIndex, ack.index());
+        raft.onAck(server, raft.term(), ack);
+        return true;
     }
 
     void onMismatch(Message.Mismatch mismatch) {
-        if (flight != null && mismatch.sequence() == flight.sequence()) {
-            long index = Math.min(raft.log().lastPossibleMatch(mismatch.hint()).index(), flight.afterIndex() - 1);
-            flight = null;
-            raft.probe(server, Math.max(index, 0));
+        long index = mismatch.previousIndex();
+        if (index <= ackedIndex || needsCheckpoint()) {
+            return;
         }
-    }
-
-    void send(Message.Append append) {
-        long afterIndex = append.previous().index();
-        long lastIndex = afterIndex + append.entries().size();
-        flight = new Flight(append.sequence(), afterIndex, lastIndex, context.listenedMicros());
-        toldCommitIndex = Math.min(append.commitIndex(), lastIndex);
-        transmit(append);
-    }
-
-    /** Offers a checkpoint, or with none to offer yet, arranges to be asked again. */
-    void offer(long sequence, @Nullable StoredCheckpoint checkpoint) {
-        flight = new Flight(sequence, ackedIndex, Long.MAX_VALUE, context.listenedMicros());
-        resends = 0;
-        if (checkpoint != null) {
-            transmit(new Message.Offer(
-                    sequence, checkpoint.header().last(), checkpoint.sizeBytes(), raft.commitIndex()));
+        if (index < sentIndex) {
+            forgetFlights();
         }
-    }
-
-    boolean lacksCommitIndex() {
-        return toldCommitIndex < Math.min(raft.commitIndex(), ackedIndex);
-    }
-
-    void beat(boolean wantsAnswer) {
-        Position committed = raft.log().positionAt(Math.min(raft.commitIndex(), ackedIndex));
-        toldCommitIndex = Math.max(toldCommitIndex, Math.min(raft.commitIndex(), ackedIndex));
-        var beat = new Message.Beat(committed == null ? Position.START : committed, wantsAnswer);
-        if (wantsAnswer) {
-            transmit(beat);
+        if (index <= admittedIndex) {
+            // The follower has lost entries, and the library never goes back behind an acknowledgement.
+            needCheckpoint(admittedIndex);
+        } else if (index - mismatch.lastIndex() > MAX_PROBES && checkpointer.canInclude(index)) {
+            needCheckpoint(index);
         } else {
-            context.send(server, beat);
+            hasMismatched = true;
+            raft.onMismatch(server, raft.term(), mismatch);
+        }
+    }
+
+    void onRequest(Raft.Request latest) {
+        request = latest;
+        hasMismatched = false;
+    }
+
+    void needCheckpoint(long index) {
+        if (!needsCheckpoint()) {
+            neededSinceMicros = context.listenedMicros();
+        }
+        neededIndex = Math.max(neededIndex, index);
+    }
+
+    /** Tells whether it has long been waiting for a checkpoint that the leader cannot write before it commits more. */
+    boolean waitsInVain(long patienceMicros) {
+        return needsCheckpoint()
+                && context.listenedMicros() - neededSinceMicros > patienceMicros
+                && wasHeardWithin(patienceMicros)
+                && checkpointer.isStuckBefore(neededIndex, raft.commitIndex());
+    }
+
+    /** Tells whether the link could send more than the library has asked it to. */
+    boolean wantsRequest() {
+        return hasMismatched
+                || (request != null
+                        && admittedIndex > 0
+                        && hasRoom()
+                        && Math.max(sentIndex, request.lastIndex())
+                                < raft.log().last().index());
+    }
+
+    /** Sends what is new in the library's latest request. */
+    void send() {
+        Raft.Request latest = request;
+        if (latest == null) {
+            return;
+        }
+        long afterIndex = Math.max(latest.previous().index(), sentIndex);
+        if (afterIndex < raft.log().trimmedIndex()) {
+            needCheckpoint(raft.log().trimmedIndex());
+        }
+        if (needsCheckpoint()) {
+            offer(latest, false);
+        } else if (afterIndex < latest.lastIndex() && hasRoom()) {
+            sendSlice(latest, afterIndex);
+        } else if (admittedIndex == 0 && afterIndex > sentIndex && afterIndex != probedIndex) {
+            probedIndex = afterIndex;
+            transmit(beat(latest, true));
+        }
+    }
+
+    /** Tells the follower of a commit that no append has told it of. */
+    void sendCommitNotice() {
+        if (request != null && toldCommitIndex < commitIndexIn(request) && !needsCheckpoint()) {
+            context.send(server, beat(request, false));
         }
     }
 
@@ -176,35 +253,69 @@ final class Follower {
         long now = context.listenedMicros();
         long heartbeatMicros = context.settings.heartbeatMicros();
         // Only a follower that has answered since gets the entries again. A dead one gets nothing but beats.
-        if (flight != null
-                && heardAtMicros > flight.sentAtMicros()
-                && now - flight.sentAtMicros() >= (2 * heartbeatMicros) << Math.min(resends, MAX_DOUBLINGS)) {
+        if (sentIndex > ackedIndex
+                && heardAtMicros > progressAtMicros
+                && now - progressAtMicros >= (2 * heartbeatMicros) << Math.min(resends, MAX_DOUBLINGS)) {
             resends++;
-            long afterIndex = flight.afterIndex();
-            flight = null;
-            if (ackedIndex >= afterIndex) {
-                raft.sendAfter(server, ackedIndex);
-            } else {
-                raft.probe(server, afterIndex);
-            }
+            forgetFlights();
+            send();
         }
-        if (now - sentAtMicros >= heartbeatMicros) {
-            beat(true);
+        if (request != null && now - sentAtMicros >= heartbeatMicros && !(needsCheckpoint() && offer(request, true))) {
+            transmit(beat(request, true));
         }
     }
 
-    /**
-     * Sends new entries on the heels of those in flight, if the follower holds all before them. The library would wait
-     * for the answer first. The new flight stands for both: if the first is lost, the second meets a mismatch.
-     */
-    void sendAhead() {
-        boolean inStep = resends == 0 && ackedIndex > 0;
-        if (flight != null
-                && inStep
-                && flight.afterIndex() == ackedIndex
-                && flight.lastIndex() < raft.log().last().index()) {
-            raft.sendAfter(server, flight.lastIndex());
+    private boolean needsCheckpoint() {
+        return neededIndex > ackedIndex;
+    }
+
+    private boolean hasRoom() {
+        return ackedIndex >= sentBeforeIndex && !needsCheckpoint();
+    }
+
+    private void forgetFlights() {
+        sentIndex = ackedIndex;
+        sentBeforeIndex = 0;
+        probedIndex = NONE;
+    }
+
+    private void sendSlice(Raft.Request latest, long afterIndex) {
+        List<Entry> entries = new ArrayList<>();
+        long maxBytes = (long) APPEND_ENTRY_SIZES * context.settings.entryBytes();
+        for (long bytes = 0; afterIndex + entries.size() < latest.lastIndex() && bytes < maxBytes; ) {
+            Entry entry = raft.log().entryAt(afterIndex + entries.size() + 1);
+            entries.add(entry);
+            bytes += entry.sizeBytes();
         }
+        if (sentIndex == ackedIndex) {
+            progressAtMicros = context.listenedMicros();
+        }
+        sentBeforeIndex = sentIndex;
+        sentIndex = afterIndex + entries.size();
+        toldCommitIndex = Math.min(latest.commitIndex(), sentIndex);
+        Position previous = Objects.requireNonNull(raft.log().positionAt(afterIndex));
+        transmit(new Message.Append(latest.sequence(), previous, latest.commitIndex(), entries));
+    }
+
+    /** Offers a checkpoint, if there is one that will do, and tells whether it did. */
+    private boolean offer(Raft.Request latest, boolean again) {
+        StoredCheckpoint checkpoint = checkpointer.toOffer(neededIndex);
+        if (checkpoint == null || (checkpoint.index() == offeredIndex && !again)) {
+            return false;
+        }
+        offeredIndex = checkpoint.index();
+        transmit(new Message.Offer(
+                beat(latest, true), checkpoint.header().last(), checkpoint.sizeBytes(), raft.commitIndex()));
+        return true;
+    }
+
+    private Message.Beat beat(Raft.Request latest, boolean wantsAnswer) {
+        toldCommitIndex = Math.max(toldCommitIndex, commitIndexIn(latest));
+        return new Message.Beat(latest.sequence(), latest.previous(), latest.commitIndex(), openingIndex, wantsAnswer);
+    }
+
+    private static long commitIndexIn(Raft.Request request) {
+        return Math.min(request.commitIndex(), request.previous().index());
     }
 
     private void transmit(Message message) {

@@ -38,23 +38,25 @@ final class Following {
 
     void receive(int leader, Envelope envelope) {
         int term = envelope.term();
+        Message message = envelope.message();
+        Message request = message instanceof Message.Offer offer ? offer.beat() : message;
+        Message.Append append = request instanceof Message.Beat beat ? beat.asAppend() : (Message.Append) request;
         if (term < raft.term()) {
-            context.send(leader, new Message.Alive());
+            context.send(leader, raft.append(leader, term, append));
             return;
         }
-        if (envelope.message() instanceof Message.Append append) {
-            leadersCommitIndex = append.commitIndex();
-            onAppend(leader, term, append);
-        } else if (envelope.message() instanceof Message.Beat beat) {
-            raft.append(leader, term, beat.committed(), beat.committed().index(), List.of());
-            if (beat.wantsAnswer()) {
-                context.send(leader, new Message.Alive());
-            }
-        } else if (envelope.message() instanceof Message.Offer offer) {
+        // The library acknowledges all that it has committed without comparing it with the leader's log.
+        if (request instanceof Message.Beat beat && stopsAt(new Position(term, beat.openingIndex()))) {
+            return;
+        }
+        if (message instanceof Message.Offer offer) {
             lastOffer = envelope;
             lastOfferFrom = leader;
             leadersCommitIndex = offer.commitIndex();
             onOffer(leader, term, offer);
+        } else {
+            leadersCommitIndex = append.commitIndex();
+            onAppend(leader, term, append, message);
         }
         election.waitForLeader();
     }
@@ -70,39 +72,50 @@ final class Following {
         }
     }
 
-    private void onAppend(int leader, int term, Message.Append append) {
+    private void onAppend(int leader, int term, Message.Append whole, Message sent) {
+        Message.Append append =
+                whole.upTo(raft.log().last().index() + raft.log().room());
         List<Entry> entries = append.entries();
         long overlap = Math.min(raft.commitIndex() - append.previous().index(), entries.size());
         if (stopsAt(overlap > 0 ? entries.get((int) overlap - 1).position() : append.previous())) {
             return;
         }
-        // The library ignores a whole append that begins below its commit index.
-        int skipped = (int) Math.max(overlap, 0);
-        Position previous = skipped > 0 ? entries.get(skipped - 1).position() : append.previous();
-        long matched =
-                raft.append(leader, term, previous, append.commitIndex(), entries.subList(skipped, entries.size()));
-        if (matched == Raft.MISMATCH) {
-            context.send(
-                    leader, new Message.Mismatch(append.sequence(), raft.log().lastPossibleMatch(previous)));
-        } else {
-            if (context.isRejoining() && matched < append.commitIndex()) {
-                context.log.raiseFloor(new Position(committed().term(), append.commitIndex()));
-            }
-            context.sendWhenSynced(leader, new Message.Ack(append.sequence(), matched));
+        Message answer = raft.append(leader, term, append);
+        if (!(answer instanceof Message.Ack ack)) {
+            context.send(leader, answer);
+            return;
+        }
+        if (context.isRejoining() && ack.index() < append.commitIndex()) {
+            context.log.raiseFloor(new Position(committed().term(), append.commitIndex()));
+        }
+        if (sent instanceof Message.Beat beat && beat.wantsAnswer()) {
+            context.send(leader, new Message.Alive());
+        }
+        // A request without a sequence is one for which the library awaits no answer.
+        if (!(sent instanceof Message.Beat beat) || (beat.wantsAnswer() && beat.sequence() != 0)) {
+            context.sendWhenSynced(leader, ack);
         }
     }
 
+    /** The offer's beat begins at or before the checkpoint, and the library answers such a beat with its commit index. */
     private void onOffer(int leader, int term, Message.Offer offer) {
         if (stopsAt(offer.last())) {
             return;
         }
-        long matched = raft.append(leader, term, offer.last(), offer.last().index(), List.of());
-        if (matched == Raft.MISMATCH) {
+        Message.Append append = offer.beat().asAppend();
+        Message answer = raft.append(leader, term, append);
+        long index = offer.last().index();
+        boolean coversOffer = answer instanceof Message.Ack ack && ack.index() >= index;
+        if (!coversOffer && offer.last().equals(raft.log().positionAt(index))) {
+            raft.restartAt(index);
+            answer = raft.append(leader, term, append);
+        } else if (!coversOffer) {
             context.log.raiseFloor(new Position(offer.last().term(), offer.commitIndex()));
             receiver.onOffer(leader, offer);
-        } else {
-            context.sendWhenSynced(leader, new Message.Ack(offer.sequence(), matched));
+            context.send(leader, new Message.Alive());
+            return;
         }
+        context.sendWhenSynced(leader, answer);
     }
 
     private Position committed() {

@@ -11,18 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** One term as leader: counts acknowledgements, keeps followers informed, and gives up when it cannot commit. */
-final class Leadership implements Raft.Sender {
+/** One term as leader: feeds the library commands and answers, and carries its requests to the {@link Follower}s. */
+final class Leadership {
     /** A busy leader's next append brings the commit index sooner than this, and saves a message. */
     private static final long COMMIT_NOTICE_MICROS = 2_000;
 
-    private static final int APPEND_ENTRY_SIZES = 4;
     private static final int STUCK_DISK_TIMEOUTS = 5;
 
     private final Context context;
     private final Raft raft;
+    private final Raft.Sender sender;
     private final Checkpointer checkpointer;
+    private final int term;
     private final Map<Integer, Long> unanimousIncarnations;
     private final Proposals proposals;
     private final long openingIndex;
@@ -33,6 +35,7 @@ final class Leadership implements Raft.Sender {
     /** When the disk last made progress, or had nothing to do. */
     private long syncedAtMicros;
 
+    private long seenCommitIndex;
     private long committedAtTick;
     private long committedTwoTicksAgo;
     private boolean noticePlanned;
@@ -41,9 +44,16 @@ final class Leadership implements Raft.Sender {
     private long handoverEndMicros;
     private boolean ended;
 
-    Leadership(Context context, Raft raft, Checkpointer checkpointer, Map<Integer, Long> unanimousIncarnations) {
+    Leadership(
+            Context context,
+            Raft raft,
+            Raft.Sender sender,
+            Checkpointer checkpointer,
+            Map<Integer, Long> unanimousIncarnations) {
         this.context = context;
         this.raft = raft;
+        this.sender = sender;
+        this.term = raft.term();
         this.checkpointer = checkpointer;
         this.unanimousIncarnations = unanimousIncarnations;
         this.proposals = new Proposals(raft, context.settings);
@@ -51,7 +61,14 @@ final class Leadership implements Raft.Sender {
         trackMembers();
     }
 
+    boolean isOver() {
+        return ended || !raft.isLeader() || raft.term() != term;
+    }
+
     void end() {
+        if (successorAsked && !raft.isLeader()) {
+            raft.endHandover();
+        }
         ended = true;
     }
 
@@ -78,60 +95,73 @@ final class Leadership implements Raft.Sender {
                 || raft.commitIndex() < openingIndex
                 || raft.isChangingMembers()
                 || successor != 0
-                || raft.log().room() == 0) {
+                || !raft.mayAppend()) {
             return;
         }
         Members next = Moves.next(raft.members(), voters, context.self, this::isFit);
         if (!next.voters().contains(context.self)) {
             next.voters().forEach(this::handOver);
         } else if (!next.equals(raft.members())) {
-            raft.replicate(next);
+            raft.changeMembers(next);
             trackMembers();
         }
     }
 
     void onAnswer(int from, Envelope envelope) {
         Follower follower = followers.get(from);
-        if (follower == null || envelope.term() < raft.term()) {
-            return;
-        }
-        if (envelope.term() > raft.term()) {
-            raft.follow(envelope.term());
+        Message message = envelope.message();
+        if (follower == null || envelope.term() != term) {
+            if (envelope.term() > term && message instanceof Message.Mismatch mismatch) {
+                raft.onMismatch(from, envelope.term(), mismatch);
+            }
             return;
         }
         follower.onHeard(envelope, Objects.equals(unanimousIncarnations.get(from), envelope.incarnation()));
-        if (follower.needsFreshEntry() && raft.log().room() > 0) {
+        if (follower.needsFreshEntry() && raft.mayAppend()) {
             follower.setFreshEntry(raft.replicate(new Operation.Noop()).index());
         }
-        // What the library has just sent must be known as in flight before an answer is matched against it.
-        drain();
-        if (envelope.message() instanceof Message.Ack ack) {
+        if (message instanceof Message.Ack ack) {
             follower.onAck(ack);
-            commit();
-        } else if (envelope.message() instanceof Message.Mismatch mismatch) {
+            planCommitNotice();
+        } else if (message instanceof Message.Mismatch mismatch) {
             follower.onMismatch(mismatch);
-        } else if (envelope.message() instanceof Message.Spoiled spoiled
-                && raft.log().room() > 0
+        } else if (message instanceof Message.Spoiled spoiled
+                && raft.mayAppend()
                 && checkpointer.spoil(spoiled.index())) {
             raft.replicate(new Operation.Noop());
         }
         follower.readmitIfDue();
     }
 
+    /** Returns the link to a member, or null if it has just been removed. */
+    @Nullable
+    Follower linkTo(int server) {
+        return followers.get(server);
+    }
+
     void tick() {
         long patienceMicros = 2 * context.settings.electionTimeoutMicros();
+        if (followers.values().stream().anyMatch(follower -> follower.waitsInVain(patienceMicros))) {
+            // A new term forgets what the followers held, and starts from our own checkpoint.
+            raft.restart(term, false);
+            return;
+        }
         long able = raft.members().voters().stream()
                 .map(followers::get)
                 .filter(voter -> voter == null || (voter.counts() && voter.wasHeardWithin(patienceMicros)))
                 .count();
         if (able < raft.members().majority()) {
-            raft.follow(raft.term());
+            raft.timeOutFollowers();
+        }
+        raft.runDueTimers();
+        if (isOver()) {
             return;
         }
+        renewRequests();
         followers.values().forEach(Follower::tick);
         committedTwoTicksAgo = committedAtTick;
         committedAtTick = raft.commitIndex();
-        if (context.listenedMicros() >= handoverEndMicros) {
+        if (context.listenedMicros() >= handoverEndMicros && !raft.isHandingOver()) {
             successor = 0;
         }
         if (context.listenedMicros() - syncedAtMicros > STUCK_DISK_TIMEOUTS * context.settings.electionTimeoutMicros()
@@ -141,57 +171,82 @@ final class Leadership implements Raft.Sender {
         }
     }
 
-    /** Appends, sends and writes what the step has made ready. The leader's fsync runs beside its followers'. */
+    /** Commits, appends, sends and writes what the step has made ready. The leader's fsync runs beside its followers'. */
     void flush() {
-        if (ended || !raft.isLeader()) {
+        if (isOver()) {
             return;
         }
+        commit();
         if (successor == 0) {
             proposals.append(Math.min(raft.commitIndex(), syncedIndex));
         }
-        drain();
-        followers.values().forEach(Follower::sendAhead);
-        drain();
         Position last = raft.log().last();
-        if (last.index() > writtenIndex) {
-            syncedAtMicros = writtenIndex == syncedIndex ? context.listenedMicros() : syncedAtMicros;
-            writtenIndex = last.index();
-            context.whenSynced(() -> onSynced(last.index()));
-        }
+        // The library would wait a heartbeat if the log were not committed yet, and fail if the successor lacked some.
         if (successor != 0
                 && !successorAsked
                 && raft.commitIndex() == last.index()
                 && follower(successor).ackedIndex() == last.index()) {
             successorAsked = true;
-            context.send(successor, new Message.TakeOver(last));
+            raft.handOver(successor);
+        }
+        raft.drain(sender);
+        for (Follower follower : followers.values()) {
+            if (follower.wantsRequest()) {
+                renewRequests();
+                break;
+            }
+        }
+        followers.values().forEach(Follower::send);
+        if (last.index() > writtenIndex) {
+            syncedAtMicros = writtenIndex == syncedIndex ? context.listenedMicros() : syncedAtMicros;
+            writtenIndex = last.index();
+            context.whenSynced(() -> {
+                syncedIndex = last.index();
+                syncedAtMicros = context.listenedMicros();
+            });
         }
     }
 
-    @Override
-    public void sendEntries(int to, Message.Append append) {
-        follower(to).send(append);
+    /** The library has one request in flight to a follower. Asked to repeat it, it adds the entries that are new. */
+    private void renewRequests() {
+        raft.retry();
+        raft.drain(sender);
     }
 
-    @Override
-    public void sendCheckpoint(int to, long sequence) {
-        follower(to).offer(sequence, checkpointer.toOffer());
-    }
-
-    private void drain() {
-        raft.drain(this, (long) APPEND_ENTRY_SIZES * context.settings.entryBytes());
-    }
-
-    private void onSynced(long index) {
-        if (!ended) {
-            syncedIndex = index;
-            syncedAtMicros = context.listenedMicros();
-            commit();
-        }
-    }
-
+    /** Shows the library what is durable, here and on the followers, and acts on what it then commits. */
     private void commit() {
-        // With four or six voters the library would commit on half, so it sees no more than a true majority holds.
+        // A commit can make a rejoining follower count.
+        for (boolean admitted = true; admitted; ) {
+            admitted = false;
+            long maxIndex = maxAdmittedIndex();
+            for (var follower : followers.entrySet()) {
+                boolean isVoter = raft.members().voters().contains(follower.getKey());
+                admitted |= follower.getValue().admitAck(isVoter ? maxIndex : Long.MAX_VALUE);
+            }
+            if (syncedIndex == raft.log().last().index()) {
+                raft.countOwnLog();
+            }
+        }
+        if (Math.min(raft.commitIndex(), syncedIndex) >= openingIndex) {
+            context.readmit();
+        }
+        if (raft.commitIndex() > seenCommitIndex) {
+            for (Follower follower : followers.values()) {
+                if (follower.awaitsCommitAfter(seenCommitIndex)) {
+                    follower.readmitIfDue();
+                }
+            }
+            seenCommitIndex = raft.commitIndex();
+            planCommitNotice();
+        }
+    }
+
+    /** With four or six voters the library would commit on half, so it then sees no more than a true majority holds. */
+    private long maxAdmittedIndex() {
         List<Integer> voters = raft.members().voters();
+        if (voters.size() % 2 == 1 || voters.size() == 2) {
+            return Long.MAX_VALUE;
+        }
         long[] held = new long[voters.size()];
         Arrays.setAll(
                 held,
@@ -199,19 +254,7 @@ final class Leadership implements Raft.Sender {
                         ? syncedIndex
                         : follower(voters.get(i)).countedIndex());
         Arrays.sort(held);
-        long majorityIndex = held[held.length - raft.members().majority()];
-        long before = raft.commitIndex();
-        raft.commit(syncedIndex, server -> Math.min(follower(server).countedIndex(), majorityIndex));
-
-        if (Math.min(raft.commitIndex(), syncedIndex) >= openingIndex) {
-            context.readmit();
-        }
-        for (Follower follower : followers.values()) {
-            if (follower.awaitsCommitAfter(before)) {
-                follower.readmitIfDue();
-            }
-        }
-        planCommitNotice();
+        return held[held.length - raft.members().majority()];
     }
 
     private void planCommitNotice() {
@@ -223,10 +266,10 @@ final class Leadership implements Raft.Sender {
 
     void sendCommitNotices() {
         noticePlanned = false;
-        for (Follower follower : followers.values()) {
-            if (!ended && follower.lacksCommitIndex()) {
-                follower.beat(false);
-            }
+        if (!isOver()) {
+            renewRequests();
+            followers.values().forEach(Follower::send);
+            followers.values().forEach(Follower::sendCommitNotice);
         }
     }
 
@@ -235,7 +278,8 @@ final class Leadership implements Raft.Sender {
         followers.keySet().retainAll(members);
         for (int member : members) {
             if (member != context.self) {
-                followers.computeIfAbsent(member, server -> new Follower(context, raft, server));
+                followers.computeIfAbsent(
+                        member, server -> new Follower(context, raft, checkpointer, openingIndex, server));
             }
         }
     }

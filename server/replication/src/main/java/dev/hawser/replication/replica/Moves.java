@@ -7,6 +7,9 @@ import java.util.function.IntPredicate;
 
 /** Plans a change of members, one server at a time, and never into a group that could not commit. */
 final class Moves {
+    /** The library takes no more. */
+    private static final int MAX_LEARNERS = 2;
+
     private Moves() {}
 
     /**
@@ -22,7 +25,7 @@ final class Moves {
             }
         }
         for (int server : wanted) {
-            if (!current.all().contains(server)) {
+            if (!current.all().contains(server) && current.learners().size() < MAX_LEARNERS) {
                 return current.withLearner(server);
             }
         }

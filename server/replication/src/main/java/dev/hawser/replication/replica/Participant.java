@@ -12,13 +12,12 @@ import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.raft.Raft;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica at work: routes messages and ticks to its parts, and follows up on what each step has changed. */
-final class Participant {
+final class Participant implements Raft.Sender {
     private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
     private final Context context;
@@ -30,6 +29,10 @@ final class Participant {
     private final CheckpointReceiver receiver;
     private @Nullable Leadership leadership;
     private long readmitIndex = Long.MAX_VALUE;
+    private long handedIndex;
+    private long tickedAtMicros;
+    private boolean awaitsSync;
+    private boolean retired;
 
     Participant(
             Context context,
@@ -42,15 +45,14 @@ final class Participant {
         this.context = context;
         this.receiver = receiver;
         applier = new Applier(context, machine, base.header(), this::sendCommitNotices);
-        raft = new Raft(
-                context.self,
-                base.header(),
-                entries,
-                context.log,
-                context.settings,
-                context::listenedMicros,
-                applier::add);
-        election = new Election(context, raft, this::lead);
+        Position last = entries.isEmpty()
+                ? base.header().last()
+                : entries.get(entries.size() - 1).position();
+        boolean mayLeadAlone = Election.mayStand(context, base.header().members(), last);
+        raft = new Raft(context.self, base.header(), entries, context.log, context.settings, mayLeadAlone);
+        handedIndex = base.index();
+        tickedAtMicros = context.listenedMicros();
+        election = new Election(context, raft);
         following = new Following(context, raft, election, receiver, stop);
         checkpointer = new Checkpointer(context, raft.log(), applier, machine, files, base);
     }
@@ -92,7 +94,7 @@ final class Participant {
 
     void retire() {
         endLeadership();
-        election.retire();
+        retired = true;
         checkpointer.retire();
         applier.retire();
     }
@@ -102,7 +104,7 @@ final class Participant {
     }
 
     void receive(int from, Envelope envelope) {
-        election.heardFrom(from);
+        election.heardFrom(from, envelope.incarnation());
         Message message = envelope.message();
         if (message instanceof Message.VoteRequest request) {
             election.onRequest(from, envelope, request);
@@ -124,10 +126,14 @@ final class Participant {
             receiver.onPiece(from, piece);
         } else if (leadership != null) {
             leadership.onAnswer(from, envelope);
+        } else if (message instanceof Message.Alive) {
+            election.onRefusal(envelope.term());
         }
     }
 
     void tick() {
+        raft.advance(context.listenedMicros() - tickedAtMicros);
+        tickedAtMicros = context.listenedMicros();
         if (leadership != null) {
             leadership.tick();
         } else {
@@ -137,16 +143,27 @@ final class Participant {
     }
 
     void settle() {
-        if (leadership != null && !raft.isLeader()) {
+        if (leadership != null && leadership.isOver()) {
             LOG.info("Server {} no longer leads group {}", context.self, context.group);
             endLeadership();
             election.onStepDown();
         }
         context.log.setSoleVoter(raft.members().isSoleVoter(context.self));
+        if (leadership == null && raft.isLeader() && !awaitsSync) {
+            onElected();
+        }
+        if (awaitsSync) {
+            return;
+        }
         if (leadership != null) {
             leadership.flush();
+        } else {
+            raft.drain(this);
         }
         context.log.flush();
+        while (handedIndex < raft.commitIndex()) {
+            applier.add(raft.log().entryAt(++handedIndex));
+        }
         applier.applySome();
         if (context.isRejoining() && applier.index() >= readmitIndex) {
             context.readmit();
@@ -159,9 +176,50 @@ final class Participant {
         }
     }
 
-    private void lead(Map<Integer, Long> unanimousIncarnations) {
+    @Override
+    public void sendEntries(int to, Raft.Request request) {
+        Follower follower = leadership == null ? null : leadership.linkTo(to);
+        if (follower != null) {
+            follower.onRequest(request);
+        }
+    }
+
+    @Override
+    public void sendCheckpoint(int to, long index) {
+        Follower follower = leadership == null ? null : leadership.linkTo(to);
+        if (follower != null) {
+            follower.needCheckpoint(index);
+        }
+    }
+
+    @Override
+    public void askForVote(int to, Message.Ballot ballot, Position last) {
+        election.ask(to, ballot, last);
+    }
+
+    @Override
+    public void askToTakeOver(int to, Position last) {
+        context.send(to, new Message.TakeOver(last));
+    }
+
+    /** A sole voter elects itself and commits in one go, so nobody may hear of either until both are durable. */
+    private void onElected() {
+        if (raft.commitIndex() < raft.log().last().index()) {
+            lead();
+            return;
+        }
+        awaitsSync = true;
+        context.whenSynced(() -> {
+            awaitsSync = false;
+            if (!retired && raft.isLeader()) {
+                lead();
+            }
+        });
+    }
+
+    private void lead() {
         LOG.info("Server {} leads group {} in term {}", context.self, context.group, raft.term());
-        leadership = new Leadership(context, raft, checkpointer, unanimousIncarnations);
+        leadership = new Leadership(context, raft, this, checkpointer, election.onWon());
         applier.leadFrom(raft.log().last());
     }
 
@@ -182,7 +240,7 @@ final class Participant {
         } else {
             role = context.isRejoining() ? Role.REJOINING : Role.FOLLOWER;
         }
-        int leader = context.isStopped() ? 0 : raft.leader();
+        int leader = context.isStopped() ? 0 : election.leader();
         Members members = applier.members();
         List<Integer> waitingFor = role == Role.REJOINING && leader == 0 ? election.silentVoters() : List.of();
         return new ReplicaStatus(

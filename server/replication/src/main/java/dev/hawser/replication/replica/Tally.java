@@ -1,6 +1,7 @@
 package dev.hawser.replication.replica;
 
 import dev.hawser.replication.log.Members;
+import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import java.util.Map;
 import java.util.Objects;
@@ -9,12 +10,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The votes of one round. A rejoining replica may have lost entries and earlier votes, so its word counts only when
- * every voter agrees: then the candidate's log is the most complete of all, and nobody is left in an older term.
+ * The votes of one round, on their way to the library, which counts them. A rejoining replica may have lost entries and
+ * earlier votes, so its vote is held back until every voter agrees: then the candidate's log is the most complete of
+ * all, and nobody is left in an older term. A rejoining candidate has all its votes held back so.
  *
- * <p>In an election, a rejoining replica's vote counts only if the same incarnation answered the poll before it. Then all the
- * other votes were cast after it started. An older one could come from a voter that has since stood in a later term, and
- * got a vote there that the replica has forgotten.
+ * <p>In an election, a rejoining replica's vote counts only if the candidate had heard from the same incarnation before it
+ * stood, as a rule in the poll. Then all the other votes were cast after that replica started. An older one could come
+ * from a voter that has since stood in a later term, and got a vote there that the replica has forgotten.
  *
  * <p>Even the most complete log may lack a confirmed entry if a majority of the voters has dropped damaged data, as they
  * may be the very ones that held it. Then nobody wins until an operator accepts the loss.
@@ -23,27 +25,23 @@ final class Tally {
     private final long round;
     private final Message.Ballot ballot;
     private final int term;
+    private final long startMicros;
     private final Members members;
     private final boolean candidateIsRejoining;
-    private final Map<Integer, Long> polled;
+    private final Map<Integer, Long> knownIncarnations;
     private final Map<Integer, Long> incarnations = new TreeMap<>();
-    private final Set<Integer> trusted = new TreeSet<>();
+    private final Map<Integer, Message.Vote> votes = new TreeMap<>();
     private final Set<Integer> incomplete = new TreeSet<>();
 
-    /** Starts a round. For an election, {@code polled} has the incarnations that granted the poll before it. */
-    Tally(
-            long round,
-            Message.Ballot ballot,
-            int term,
-            Members members,
-            boolean candidateIsRejoining,
-            Map<Integer, Long> polled) {
-        this.polled = polled;
-        this.round = round;
+    Tally(Context candidate, Message.Ballot ballot, int term, Members members, Map<Integer, Long> knownIncarnations) {
+        this.round = candidate.loop.random().nextLong();
         this.ballot = ballot;
         this.term = term;
+        this.startMicros = candidate.listenedMicros();
         this.members = members;
-        this.candidateIsRejoining = candidateIsRejoining;
+        this.knownIncarnations = new TreeMap<>(knownIncarnations);
+        this.candidateIsRejoining = candidate.isRejoining();
+        note(candidate.self, candidate.incarnation, candidate.log.isIncomplete());
     }
 
     long round() {
@@ -59,25 +57,23 @@ final class Tally {
         return term;
     }
 
-    void grant(int voter, long incarnation, boolean rejoining, boolean isIncomplete) {
-        boolean startedInTime = ballot == Message.Ballot.POLL || Objects.equals(polled.get(voter), incarnation);
-        if (members.voters().contains(voter) && (!rejoining || startedInTime)) {
-            incarnations.put(voter, incarnation);
-            if (!rejoining) {
-                trusted.add(voter);
-            }
-            if (isIncomplete) {
-                incomplete.add(voter);
-            }
+    long startMicros() {
+        return startMicros;
+    }
+
+    /** Takes a vote that was granted, and returns the votes that the library may now see, by voter. */
+    Map<Integer, Message.Vote> admit(int voter, Envelope envelope, Message.Vote vote) {
+        boolean startedInTime =
+                ballot == Message.Ballot.POLL || Objects.equals(knownIncarnations.get(voter), envelope.incarnation());
+        if (!members.voters().contains(voter) || (envelope.rejoining() && !startedInTime)) {
+            return Map.of();
         }
-    }
-
-    Map<Integer, Long> incarnations() {
-        return incarnations;
-    }
-
-    Set<Integer> granted() {
-        return incarnations.keySet();
+        note(voter, envelope.incarnation(), envelope.incomplete());
+        votes.put(voter, vote);
+        if (isUnanimous()) {
+            return votes;
+        }
+        return candidateIsRejoining || envelope.rejoining() ? Map.of() : Map.of(voter, vote);
     }
 
     /** Returns the voters that have dropped data, if they are enough to have lost a commit, and otherwise nobody. */
@@ -85,17 +81,20 @@ final class Tally {
         return incomplete.size() >= members.majority() ? incomplete : Set.of();
     }
 
-    boolean isWon() {
-        return (isUnanimous() && incompleteMajority().isEmpty())
-                || (!candidateIsRejoining && trusted.size() >= members.majority());
-    }
-
     /** Returns each voter's incarnation if all of them voted, and otherwise nothing. */
     Map<Integer, Long> unanimousIncarnations() {
         return isUnanimous() ? incarnations : new TreeMap<>();
     }
 
+    private void note(int voter, long incarnation, boolean isIncomplete) {
+        incarnations.put(voter, incarnation);
+        if (isIncomplete) {
+            incomplete.add(voter);
+        }
+    }
+
     private boolean isUnanimous() {
-        return incarnations.size() == members.voters().size();
+        return incarnations.size() == members.voters().size()
+                && incompleteMajority().isEmpty();
     }
 }

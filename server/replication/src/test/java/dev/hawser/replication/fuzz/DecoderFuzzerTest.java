@@ -31,14 +31,14 @@ class DecoderFuzzerTest {
         for (Message message : List.of(
                 new Message.Append(1, POSITION, 9, ENTRIES),
                 new Message.Ack(1, 9),
-                new Message.Mismatch(1, POSITION),
-                new Message.Beat(POSITION, true),
+                new Message.Mismatch(1, 9, 7),
+                new Message.Beat(1, POSITION, 9, 5, true),
                 new Message.Alive(),
                 new Message.VoteRequest(-5, Message.Ballot.HANDOVER, POSITION),
-                new Message.Vote(-5, true),
+                new Message.Vote(-5, 3, true),
                 new Message.TakeOver(POSITION),
                 new Message.Readmit(-7, 9),
-                new Message.Offer(1, POSITION, 100, 12),
+                new Message.Offer(new Message.Beat(1, POSITION, 9, 5, true), POSITION, 100, 12),
                 new Message.Fetch(9, 50, 10),
                 new Message.Piece(9, 50, new byte[10]),
                 new Message.Spoiled(9))) {
