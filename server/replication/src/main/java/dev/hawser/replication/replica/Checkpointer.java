@@ -36,6 +36,10 @@ final class Checkpointer {
 
     private State state = State.IDLE;
     private boolean wanted;
+
+    /** Whether a follower cannot go on without a newer checkpoint. The group may have no majority until it can. */
+    private boolean awaited;
+
     private boolean spoiled;
     private long servingUntilMicros;
     private int piecesBeingRead;
@@ -106,7 +110,7 @@ final class Checkpointer {
     @Nullable
     StoredCheckpoint toOffer(long index) {
         if (spoiled || newest.index() < index) {
-            wanted |= spoiled || canInclude(index);
+            awaited |= spoiled || canInclude(index);
             return null;
         }
         return newest;
@@ -161,7 +165,7 @@ final class Checkpointer {
             return false;
         }
         int maxEntries = context.settings.checkpointEntries();
-        if (log.room() <= maxEntries * 3 / 4) {
+        if (awaited || log.room() <= maxEntries * 3 / 4) {
             return true;
         }
         if (context.listenedMicros() < servingUntilMicros && !spoiled) {
@@ -190,6 +194,7 @@ final class Checkpointer {
         }
         state = State.IDLE;
         wanted = false;
+        awaited = false;
         fraction = drawFraction();
         appliedBytesAtNewest = appliedBytes;
         adopt(checkpoint);

@@ -86,6 +86,19 @@ class RaftTest {
     }
 
     @Test
+    void aFollowerThatNeedsANewerCheckpointDoesNotWaitBecauseAnotherHasJustFetchedOne() {
+        var cluster = Cluster.of(3);
+        cluster.commit(20);
+        cluster.node(3).restartWith(new MemoryDisk());
+        cluster.awaitCaughtUp(3);
+        cluster.commit(5);
+
+        cluster.node(2).restartWith(new MemoryDisk());
+
+        assertThat(cluster.awaitCaughtUp(2)).isLessThan(500);
+    }
+
+    @Test
     void aCommandDoesNotWaitForTheOneInFlight() {
         var cluster = Cluster.of(3);
         List<Network.Packet> appends = cluster.network().capture(packet -> packet.message() instanceof Message.Append);
