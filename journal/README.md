@@ -31,6 +31,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
+| [giving-raft-back](giving-raft-back.md) | Can a library run our consensus through its public interfaces, and which one? |
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
 | [returning-servers](returning-servers.md) | Why did a server's return cost more than its loss? |

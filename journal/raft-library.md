@@ -15,7 +15,9 @@ These figures are **earlier measurements**, made before this code existed: three
 
 MicroRaft takes its transport, store, clock and executor from the caller, which decided it. Against it: one maintainer, and no pipelining.
 
-## How much of it we use
+## How much of it we used, until 0.2.0
+
+The rest of this entry describes the first engine. [Giving the work back](giving-raft-back.md) tells what replaced it.
 
 Less than we meant to. The library keeps the log and the term, and decides log matching, truncation, whom to vote for, what to send next,
 the commit rule and the members. We took over the timers, the counting of votes and acknowledgements before it sees them, checkpoints and
