@@ -211,7 +211,7 @@ final class Diagnosis {
 
     private Ending refusedFor(long micros, RefusalReason reason, String cause) {
         var retryAfter = Duration.of(micros, ChronoUnit.MICROS);
-        String advice = cause + " Try again in " + retryAfter.toMillis() + " ms.";
+        String advice = cause + (cause.endsWith(".") ? "" : ".") + " Try again in " + retryAfter.toMillis() + " ms.";
         return Ending.of(new Outcome.Refused<>(call.publicId, reason, advice, retryAfter));
     }
 

@@ -41,7 +41,7 @@ public final class Commits {
     private static final long BETTER_REASON_MICROS = Micros.ofMillis(200);
 
     private static final Problem OVERLOADED =
-            new Problem(Code.OVERLOADED, "too many commits, or too large ones, are in flight; slow down and try again");
+            new Problem(Code.OVERLOADED, "too many commits, or too large ones, are in flight");
     private static final Problem EXPIRED =
             new Problem(Code.INVALID, "the transaction's id is older than the cluster keeps outcomes");
 
