@@ -377,7 +377,7 @@ final class Call {
     void refuseIfHopeless(long nowMicros) {
         if (stage == Stage.QUEUED && calls.admission.refuses(timing.allowedMicros)) {
             end(diagnosis.refusedByAdmission());
-        } else if (stage == Stage.IN_LINE) {
+        } else if (stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN) {
             long retryAfterMicros = lines.retryAfterMicrosIfRefused(nowMicros, timing.allowedMicros);
             if (retryAfterMicros > 0) {
                 end(diagnosis.refusedByLine(retryAfterMicros));
@@ -475,6 +475,7 @@ final class Call {
             calls.shortcuts.endErrand(id);
         } else if (stage.watchesView() || stage == Stage.AWAITING_TURN) {
             calls.unwatchView(this);
+            lines.onTurnWaitEnded(turn.isHeld());
         }
         timing.onNewStage(stage, next, options.stageListener());
         stage = next;

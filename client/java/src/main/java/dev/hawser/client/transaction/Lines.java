@@ -30,13 +30,15 @@ import org.jspecify.annotations.Nullable;
  * so however many wait, a commit costs only a few runs.
  *
  * <p>Each line refuses by the rule of {@link WaitForecast}, for itself. So an object that is wanted faster than it can be had
- * costs only its own transactions a refusal.
+ * costs only its own transactions a refusal. The calls that await turns in one share count as a line too, since each of them
+ * holds off other processes for as long as it waits.
  */
 final class Lines {
     private final ClientTuning tuning;
     private final Admission admission;
     private final Map<ShareKey, KeyLine> byKey = new HashMap<>();
     private final Map<ShareHandle, Waiting> byShare = new LinkedHashMap<>();
+    private final Map<ShareHandle, Waiting> awaitingTurns = new HashMap<>();
     private long lastArrival;
 
     Lines(ClientTuning tuning, Admission admission) {
@@ -65,6 +67,7 @@ final class Lines {
         private final List<KeyLine> lines = new ArrayList<>(4);
         private int linesAwaited;
         private @Nullable ShareHandle awaitedShare;
+        private @Nullable ShareHandle turnShare;
         private long arrival;
 
         Member(Call call) {
@@ -126,12 +129,28 @@ final class Lines {
             attempt.onlyWritten.forEach(this::takeIfFree);
         }
 
-        /** Holds just the key that the call queues for at the leader, if any. */
+        /** Holds just the key that the call queues for at the leader, if any, and counts it among those that await turns there. */
         void holdOnly(@Nullable ShareKey key) {
             leaveAllBut(key == null ? Set.of() : Set.of(key));
             if (key != null) {
                 takeIfFree(key);
+                turnShare = key.share;
+                awaitingTurns.computeIfAbsent(turnShare, unused -> new Waiting(new HashSet<>())).members.add(this);
             }
+        }
+
+        void onTurnWaitEnded(boolean granted) {
+            if (turnShare == null) {
+                return;
+            }
+            Waiting others = Objects.requireNonNull(awaitingTurns.get(turnShare));
+            others.members.remove(this);
+            if (others.members.isEmpty()) {
+                awaitingTurns.remove(turnShare);
+            } else if (granted) {
+                others.onServed();
+            }
+            turnShare = null;
         }
 
         /** Leaves all lines. */
@@ -162,6 +181,9 @@ final class Lines {
 
         /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. */
         long retryAfterMicrosIfRefused(long nowMicros, long allowedMicros) {
+            if (turnShare != null) {
+                return Objects.requireNonNull(awaitingTurns.get(turnShare)).retryAfterMicrosIfRefused(nowMicros, allowedMicros);
+            }
             if (awaitedShare != null) {
                 return Objects.requireNonNull(byShare.get(awaitedShare))
                         .retryAfterMicrosIfRefused(nowMicros, allowedMicros);
