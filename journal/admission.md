@@ -44,3 +44,21 @@ A caller that tries again at once after a refusal looks like more overload. One 
 ## Measured
 
 On a machine with a load average of about 110, `peak --scale 0.02 --fault overload` on six shared cores kept 92 and 86% of capacity before, and 54, 76 and 97% with our first version. Its floor was three quarters of what carries the best rate. We raised that to nine tenths.
+
+**On a quiet machine, that second version carried less than the code that it replaced.** These are three alternated runs of each. The three workloads ran at once, on cores of their own.
+
+| | Before (`953462b`) | After |
+|---|---|---|
+| `peak --scale 0.05 --fault overload` on 16 cores: goodput, thousands a second | 18.6; 17.8; 18.1 | **13.1; 12.2; 12.9** |
+| Of that run's capacity | 89, 84, 98% | **83, 73, 65%** |
+| Normal after, s | 1.9; 8.9; 7.9 | 10.9; 5.9; 9.9 |
+| Ran out of time as conflicts | 877; 1,418; 1,284 | 2,634; 2,412; 3,907 |
+| The same at scale 0.02 on 6 cores: goodput | 8.7; 9.7; 9.7 | 7.6; 7.4; 9.0 |
+| Of that run's capacity | 91, 96, 94% | 96, 96, 93% |
+| `moves --writers 4096` on 10 cores, thousands a second | 44.4; 47.0; 49.1 | 46.6; 47.5; 43.0 |
+
+So the lobbies and the tables are not missed, and something else is. One omission was ours: `Crowds` had also refused among a share's calls that await turns, and we had left those to their deadlines.
+That would explain the conflicts, and each such call holds off ordinary work while it waits. They now count as a line.
+
+**Whether that mends the goodput has not been measured on a quiet machine.** On a busy one it kept 95% in one run, but single runs there differ by a factor of two with the processor time that they get. If it does not, the next suspects
+are the deletion of narrow first turns, and the floor: with turns taking up room, the delay settled at 60 to 90 ms in one traced run, and [a tight limit has cost goodput before](steady-overload.md#options).

@@ -16,7 +16,7 @@ All of it can be found at commit `1817023`, in the client's package `transaction
 | The hand-made table of lines | `LineTable` | The same | A `HashMap` |
 | Window, backlogs, lobbies and slow spells | `Window`, `Backlog`, `Door`, `Crowds`, `Lobbies` | | [One limit and one rule](admission.md) |
 
-We did not measure the first three one by one. [The runs of `moves`](admission.md#measured) have them all deleted at once.
+We did not measure the first three one by one. [The runs of `moves`](admission.md#measured) have them all deleted at once, and lost nothing. The runs of an overload there did lose, and narrow first turns are one suspect.
 
 ## What owns what
 

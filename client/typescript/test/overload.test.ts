@@ -167,3 +167,15 @@ test('an object that is wanted too often refuses its own line in good time', asy
   expect(outcomes.length).toBeGreaterThan(300);
   expect(outcomes[0]).toMatchObject({ reason: 'overloaded', message: expect.stringContaining('slots/hot') });
 });
+
+test('a share in which ever more calls await turns refuses them in good time', async () => {
+  const { gateway, outcomes, pass, rewrite } = await standingView();
+  for (let time = 200; time < 600; time++) {
+    await gateway.endFrame(time);
+    await gateway.deny(rewrite(`key${time}`), `key${time}`, 7);
+    await pass(STEP_MS);
+  }
+
+  expect(outcomes.length).toBeGreaterThan(300);
+  expect(outcomes[0]).toMatchObject({ reason: 'overloaded' });
+});

@@ -14,7 +14,7 @@ import type { Calls } from './calls.js';
 import { type Answer, Delivery } from './delivery.js';
 import { Draft, type Transaction } from './draft.js';
 import type { QueuePlace } from './kept-places.js';
-import type { Ticket } from './lines.js';
+import type { Ticket, TurnWait } from './lines.js';
 import { Turn } from './turn.js';
 import { Waiter } from './waiter.js';
 
@@ -36,6 +36,7 @@ export class Call<T> {
   readonly #lastSendAtMs: number;
   #delivery: Delivery | undefined;
   #ticket: Ticket | undefined;
+  #turnWait: TurnWait | undefined;
   #pass: Pass | undefined;
   #queuePlace: QueuePlace | undefined;
   /** Why a queue has turned it away, if one has. */
@@ -96,7 +97,7 @@ export class Call<T> {
       this.#pass.become('aside');
       return;
     }
-    const retryAfterMs = this.#ticket?.retryAfterMsIfRefused(this.deadlineMs);
+    const retryAfterMs = (this.#turnWait ?? this.#ticket)?.retryAfterMsIfRefused(this.deadlineMs);
     if (retryAfterMs === undefined) return;
     const key = this.#setback.status === 'aborted' ? this.#setback.conflict?.key : undefined;
     const cause = `Transactions on ${key ?? 'one object'} are started faster than they can take turns.`;
@@ -288,10 +289,13 @@ export class Call<T> {
       this.#turn.rank = this.#queuePlace.rank;
     }
     this.#turn.ask(lost, message.length, lostOn, this.#longestRunMs);
-    return this.#wait(
+    this.#turnWait = this.calls.lines.awaitTurn(lostOn.share);
+    const outcome = await this.#wait(
       'awaitingTurns',
       () => (this.#turn.state === 'held' && !this.calls.views.isHeldBack) || isRefused(),
     );
+    this.#endTurnWait();
+    return outcome;
   }
 
   #awaitChange(draft: Draft): Step<T> {
@@ -341,8 +345,14 @@ export class Call<T> {
     return this.calls.isViewStale ? this.calls.staleView() : this.#setback;
   }
 
+  #endTurnWait(): void {
+    this.#turnWait?.end(this.#turn.state === 'held');
+    this.#turnWait = undefined;
+  }
+
   /** Lets go of all that others could be waiting for. */
   #standAside(): void {
+    this.#endTurnWait();
     this.#turn.end();
     this.#ticket?.leave();
     this.#ticket = this.#queuePlace = undefined;

@@ -10,6 +10,12 @@ export interface Ticket {
   leave(): void;
 }
 
+/** A call's part in the count of those that await turns in one share. */
+export interface TurnWait {
+  retryAfterMsIfRefused(deadlineMs: number): number | undefined;
+  end(wasGranted: boolean): void;
+}
+
 /**
  * Lines up the transactions of this process that lost on the same key, so that only one at a time queues at the
  * leader. A transaction stands in at most one line, so lines cannot deadlock. Each line refuses for itself, so an object that is
@@ -17,6 +23,7 @@ export interface Ticket {
  */
 export class Lines {
   readonly #byKey = new Map<string, { members: Set<() => void>; forecast: WaitForecast }>();
+  readonly #awaitingTurns = new Map<number, { count: number; forecast: WaitForecast }>();
 
   constructor(private readonly admission: Admission) {}
 
@@ -30,17 +37,10 @@ export class Lines {
       forecast.onServed();
       onFirst();
     };
-    const ticket = {
+    const ticket: Ticket & { isFirst: boolean } = {
       isFirst: members.size === 0,
-      retryAfterMsIfRefused: (deadlineMs: number) => {
-        const waiting = members.size - 1;
-        forecast.advance(waiting);
-        if (ticket.isFirst || waiting <= TUNING.leastInFlight) return undefined;
-        // A line moves by one call with each commit, which is slow for as long as the whole process is held up.
-        if (forecast.predictedWaitMs(waiting, 1 / this.admission.idleMs) <= deadlineMs) return undefined;
-        forecast.onRefused();
-        return forecast.retryAfterMs(waiting);
-      },
+      retryAfterMsIfRefused: (deadlineMs: number) =>
+        ticket.isFirst ? undefined : this.#retryAfterMsIfRefused(forecast, members.size - 1, deadlineMs),
       leave: () => {
         members.delete(promote);
         if (members.size === 0) this.#byKey.delete(name);
@@ -49,5 +49,28 @@ export class Lines {
     };
     members.add(promote);
     return ticket;
+  }
+
+  /** The calls that await turns in one share count as a line too, since each holds off other processes for as long as it waits. */
+  awaitTurn(share: number): TurnWait {
+    const line = this.#awaitingTurns.get(share) ?? { count: 0, forecast: new WaitForecast(0) };
+    this.#awaitingTurns.set(share, line);
+    line.count++;
+    return {
+      retryAfterMsIfRefused: (deadlineMs) => this.#retryAfterMsIfRefused(line.forecast, line.count, deadlineMs),
+      end: (wasGranted) => {
+        if (wasGranted) line.forecast.onServed();
+        if (--line.count === 0) this.#awaitingTurns.delete(share);
+      },
+    };
+  }
+
+  #retryAfterMsIfRefused(forecast: WaitForecast, waiting: number, deadlineMs: number): number | undefined {
+    forecast.advance(waiting);
+    if (waiting <= TUNING.leastInFlight) return undefined;
+    // A line moves by one call with each commit, which is slow for as long as the whole process is held up.
+    if (forecast.predictedWaitMs(waiting, 1 / this.admission.idleMs) <= deadlineMs) return undefined;
+    forecast.onRefused();
+    return forecast.retryAfterMs(waiting);
   }
 }

@@ -243,6 +243,25 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
+    void aShareInWhichEverMoreCallsAwaitTurnsRefusesThemInGoodTime() {
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        for (int i = 0; i < 400; i++) {
+            String key = "key" + i;
+            calls.add(client.runAsync(tx -> write(tx, "yard", key, "x")));
+            Attempt attempt = submitted();
+            gateway.send(
+                    new ToProcess.Denied(attempt.id(), 1, 7, new Denial(Denial.Reason.BLOCKED, YARD, Key.of(key))));
+            loop.passMillis(20);
+        }
+
+        assertThat(calls)
+                .filteredOn(CompletableFuture::isDone)
+                .hasSizeGreaterThan(300)
+                .allMatch(call -> call.join() instanceof Outcome.Refused);
+        assertThat(gateway.takeAll(ToGateway.EndTurn.class)).hasSizeGreaterThan(300);
+    }
+
+    @Test
     void aBlockedAddAlsoClaimsARead() {
         client.runAsync(tx -> Raw.writer(tx, "yard").write(new Change.Add(Key.of("slot"), 1)));
         deny(submitted(), Denial.Reason.BLOCKED, 7);

@@ -135,7 +135,10 @@ final class Lines {
             if (key != null) {
                 takeIfFree(key);
                 turnShare = key.share;
-                awaitingTurns.computeIfAbsent(turnShare, unused -> new Waiting(new HashSet<>())).members.add(this);
+                awaitingTurns
+                        .computeIfAbsent(turnShare, unused -> new Waiting(new HashSet<>()))
+                        .members
+                        .add(this);
             }
         }
 
@@ -182,7 +185,8 @@ final class Lines {
         /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. */
         long retryAfterMicrosIfRefused(long nowMicros, long allowedMicros) {
             if (turnShare != null) {
-                return Objects.requireNonNull(awaitingTurns.get(turnShare)).retryAfterMicrosIfRefused(nowMicros, allowedMicros);
+                return Objects.requireNonNull(awaitingTurns.get(turnShare))
+                        .retryAfterMicrosIfRefused(nowMicros, allowedMicros);
             }
             if (awaitedShare != null) {
                 return Objects.requireNonNull(byShare.get(awaitedShare))
