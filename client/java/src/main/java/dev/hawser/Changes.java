@@ -4,12 +4,13 @@ import java.util.List;
 
 /**
  * What happened between two snapshots of a watcher. As a change set it always covers every object that differs between
- * them, including all objects of a share that was opened meanwhile.
+ * them, including all objects of a share that was opened meanwhile. A share that becomes unavailable has no changes. When it is
+ * back, they are those since this watcher last saw it.
  */
 public interface Changes extends ChangeSet {
     /**
      * Returns whether these are merged changes, which {@link #commits} does not account for: on the first call, when a
-     * share was opened, or after the watcher or its process fell behind.
+     * share was opened or is available again, or after the watcher or its process fell behind.
      */
     boolean isCatchUp();
 

@@ -150,6 +150,15 @@ public interface Hawser extends AutoCloseable {
     Snapshot snapshot();
 
     /**
+     * Returns the newest snapshot in which no share was {@linkplain Snapshot#unavailableShares unavailable}. Usually that is {@link
+     * #snapshot}. While a part of the cluster is down, it is the only way to the last contents of that part's shares. All its shares are
+     * equally old, as {@link Snapshot#age} tells. Do not combine it with a newer snapshot: something that has moved could be in both.
+     *
+     * @throws IllegalStateException inside a transaction's body
+     */
+    Snapshot lastWholeSnapshot();
+
+    /**
      * Runs the block once, on the calling thread, against the newest {@link #snapshot}.
      *
      * @throws IllegalStateException inside a transaction's body, whose commit would not be checked against these reads
@@ -161,6 +170,7 @@ public interface Hawser extends AutoCloseable {
      * executor, one at a time. The first has the current snapshot, as a catch-up. A watcher that falls behind gets
      * {@linkplain Changes#isCatchUp a catch-up} in place of what it missed, and holds nobody up. Whatever it throws is
      * logged, and it stays subscribed. A call that begins after a share has been closed has nothing of that share.
+     * A watcher is also called when a share becomes {@linkplain Snapshot#unavailableShares unavailable}, and when it is back.
      *
      * <p>A watcher may block, unless its executor is the {@linkplain HawserBuilder#executor connection's}, or runs it on
      * the thread that hands it over, as {@code Runnable::run} does.

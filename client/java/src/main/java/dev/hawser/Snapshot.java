@@ -7,7 +7,8 @@ import java.util.List;
  * The open shares at one time. It never changes and never holds part of a commit. Any thread may read it, with no
  * server and no blocking, for as long as it likes: holding it keeps at most one old copy of the data alive.
  *
- * <p>Reading a share that it does not hold throws {@link ShareNotOpenException}. Reading an object whose latest commit
+ * <p>Reading a share that it does not hold throws {@link ShareNotOpenException}, or {@link ShareUnavailableException}
+ * if that share is open and its group is down. Reading an object whose latest commit
  * is stuck with a group that is down throws {@link InDoubtException}.
  */
 public interface Snapshot extends ReadContext {
@@ -31,10 +32,17 @@ public interface Snapshot extends ReadContext {
     List<String> shares();
 
     /**
+     * Returns the names of the shares that are open, but that this snapshot does not hold, because their group has no majority or
+     * cannot be reached. The snapshot's time and age say nothing about them.
+     */
+    List<String> unavailableShares();
+
+    /**
      * Returns a share of this snapshot, from which to get collections. A watcher can so read a share whose {@link
      * Hawser#open} has not returned yet. This is no handle: it does not keep the share open, and closing it does nothing.
      *
-     * @throws ShareNotOpenException if this snapshot does not hold it
+     * @throws ShareNotOpenException if it is not open in this snapshot
+     * @throws ShareUnavailableException if it is open, but unavailable
      */
     Share share(String name);
 }

@@ -57,7 +57,10 @@ public final class Cut {
             // existed before the snapshot was taken, so a list asked for afterwards has it.
             names = hawser.list("");
             String obstacle = "new shares are created faster than they can be opened";
-            if (open.containsAll(names)) {
+            if (!snapshot.unavailableShares().isEmpty()) {
+                obstacle = "the share " + snapshot.unavailableShares().get(0) + " is unavailable";
+                LockSupport.parkNanos(DOUBT_POLL.toNanos());
+            } else if (open.containsAll(names)) {
                 Optional<String> doubtful = names.stream()
                         .filter(name -> snapshot.reader(name).pages().firstIn(Doubt.KEYS) != null)
                         .findFirst();

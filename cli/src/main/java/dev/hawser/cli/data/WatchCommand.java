@@ -58,6 +58,13 @@ public final class WatchCommand extends PrintingCommand {
     private void print(List<Share> shares, Snapshot snapshot, Changes changes) {
         if (started || all) {
             for (Share share : shares) {
+                boolean wasUnavailable = changes.before().unavailableShares().contains(share.name());
+                if (snapshot.holds(share.name()) == wasUnavailable) {
+                    err().println("-- " + share.name() + (wasUnavailable ? " is back" : " is unavailable"));
+                }
+                if (!snapshot.holds(share.name())) {
+                    continue;
+                }
                 for (var item : share.inspector().changedItems(snapshot, changes)) {
                     out().println(snapshot.time() + "\t" + share.name() + "\t" + GetCommand.toLine(item));
                     lines++;

@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.client.view.Outages;
 import dev.hawser.ConnectionState;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.connection.Connection;
@@ -49,6 +50,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     private final Shortcuts shortcuts;
     private final Requests requests;
     private final Openings openings;
+    private final Outages outages;
     private final Calls calls;
 
     Engine(ClientSettings settings, Loop loop, Dialer dialer) {
@@ -62,6 +64,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
         openings = new Openings(loop, requests, views, intake::tellMainSession);
+        outages = new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests);
         bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings);
@@ -93,7 +96,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
 
     @Override
     public ToGateway.Hello helloAhead(long cluster, String token) {
-        ToGateway.Hello withShares = intake.shortcutHello(cluster, token, intake.openShares());
+        ToGateway.Hello withShares = intake.shortcutHello(cluster, token, intake.wantedShares());
         return withShares != null ? withShares : new ToGateway.Hello(ToGateway.VERSION, cluster, token, 0, List.of());
     }
 
@@ -109,6 +112,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         views.onWelcome();
         requests.onWelcome();
         openings.onWelcome();
+        outages.onWelcome();
         calls.onWelcome();
         connected.complete(null);
     }
@@ -140,6 +144,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             shortcuts.onHint(hint);
         } else if (message instanceof ToProcess.Pulse pulse) {
             ids.onLoggedTime(pulse.time());
+            outages.onPulse(pulse);
         } else if (message instanceof ToProcess.Opened opened) {
             intake.onOpened();
             requests.onReply(opened.request(), opened);

@@ -207,11 +207,21 @@ public final class HawserClient implements Hawser {
 
     @Override
     public <T extends @Nullable Object> T read(Function<Snapshot, T> block) {
+        requireOutsideBody("read");
+        return block.apply(snapshot());
+    }
+
+    @Override
+    public Snapshot lastWholeSnapshot() {
+        requireOutsideBody("lastWholeSnapshot");
+        return engine.views.lastWhole();
+    }
+
+    private static void requireOutsideBody(String method) {
         if (Bodies.isInsideBody()) {
-            throw new IllegalStateException("Inside a transaction, read would see another snapshot, and the commit "
+            throw new IllegalStateException("Inside a transaction, " + method + " would see another snapshot, and the commit "
                     + "would not be checked against it. Pass the transaction to the collection instead.");
         }
-        return block.apply(snapshot());
     }
 
     @Override

@@ -98,6 +98,11 @@ final class TracedHawser implements Hawser {
     }
 
     @Override
+    public Snapshot lastWholeSnapshot() {
+        return hawser.lastWholeSnapshot();
+    }
+
+    @Override
     public Snapshot snapshot() {
         return hawser.snapshot();
     }

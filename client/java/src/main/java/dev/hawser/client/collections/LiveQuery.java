@@ -3,7 +3,6 @@ package dev.hawser.client.collections;
 import dev.hawser.Changes;
 import dev.hawser.InDoubtException;
 import dev.hawser.Share;
-import dev.hawser.ShareNotOpenException;
 import dev.hawser.Snapshot;
 import dev.hawser.Watcher;
 import dev.hawser.client.raw.RawSnapshot;
@@ -93,9 +92,17 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         }
 
         @Override
+        public List<String> unavailableShares() {
+            if (!stopped) {
+                listedShares = true;
+            }
+            return snapshot.unavailableShares();
+        }
+
+        @Override
         public Share share(String name) {
-            if (!holds(name)) {
-                throw new ShareNotOpenException(name);
+            if (isNoting()) {
+                heldByShare.computeIfAbsent(name, snapshot::holds);
             }
             return snapshot.share(name);
         }
@@ -124,11 +131,15 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
 
         boolean differsFrom(RawSnapshot later) {
             return readElsewhere
-                    || (listedShares && !later.shares().equals(snapshot.shares()))
+                    || (listedShares && !listsTheSameShares(later))
                     || heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
                     || readsByShare.values().stream()
                             .anyMatch(reads ->
                                     differs(reads, copyOf(later, reads.base().name())));
+        }
+
+        private boolean listsTheSameShares(Snapshot later) {
+            return later.shares().equals(snapshot.shares()) && later.unavailableShares().equals(snapshot.unavailableShares());
         }
 
         private static boolean differs(ShareWriter reads, ShareCopy later) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.connection;
 
+import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -62,7 +63,7 @@ public final class Requests {
         if (request == null) {
             return;
         }
-        if (isPassing(failed.problem()) && !(request.message instanceof ToGateway.Admin)) {
+        if (isPassing(failed.problem()) && !(request.message instanceof ToGateway.Admin) && request.isWanted.getAsBoolean()) {
             request.retryLater(failed.problem());
         } else {
             request.cancel();
@@ -94,6 +95,7 @@ public final class Requests {
         private final Consumer<ToProcess> onReply;
         private final Consumer<Problem> onFailure;
         private final Alarm retry = new Alarm(loop, this::transmit);
+        private BooleanSupplier isWanted = () -> true;
         private @Nullable Problem lastProblem;
 
         private Request(int number, ToGateway message, Consumer<ToProcess> onReply, Consumer<Problem> onFailure) {
@@ -101,6 +103,12 @@ public final class Requests {
             this.message = message;
             this.onReply = onReply;
             this.onFailure = onFailure;
+        }
+
+        /** Has a passing problem fail it too, once nobody wants the answer. */
+        public Request retryOnlyWhile(BooleanSupplier condition) {
+            isWanted = condition;
+            return this;
         }
 
         /** Stops repeating it. A reply that still comes is ignored. */

@@ -176,6 +176,9 @@ public final class Bodies {
                 if (misuse != null) {
                     return new Run.Settled(Ending.threw(new IllegalStateException(misuse.getMessage(), misuse)));
                 }
+                if (draft.stop() == Draft.Stop.SHARE_UNAVAILABLE) {
+                    return new Run.Settled(call.diagnosis.refusedForLackOf(draft.unavailableShare()));
+                }
                 if (draft.stop() != Draft.Stop.NEWER_SHARE) {
                     return new Run.Stopped(draft);
                 }

@@ -343,6 +343,11 @@ final class Call {
             // That is nearly every call of a busy process, and nothing can be due for it yet.
             return;
         }
+        if (isInFlight() && load != Load.NONE && delivery.awaitsLostGroup()) {
+            // It may wait until its deadline, and calls on the other shares need its room.
+            lines.leave();
+            setLoad(Load.NONE);
+        }
         switch (stage) {
             case RUNNING -> {
                 if (inStageMicros > calls.tuning.slowRunMicros()) {

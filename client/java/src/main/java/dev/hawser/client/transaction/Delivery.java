@@ -120,7 +120,20 @@ final class Delivery {
     }
 
     boolean isCommitIn(View view) {
-        return view.time() >= commitTime && !view.isInDoubt(call.id);
+        return view.time() >= commitTime && !view.isInDoubt(call.id) && !writesToUnavailableShare(view);
+    }
+
+    /** Tells whether neither the answer nor the sight of the commit can be expected before some group is back. */
+    boolean awaitsLostGroup() {
+        View view = calls.views.latest();
+        return view.isInDoubt(call.id)
+                || writesToUnavailableShare(view)
+                || (calls.connection.hasUnavailableShares()
+                        && Objects.requireNonNull(submission).shares.stream().anyMatch(share -> calls.connection.isUnavailable(share.id())));
+    }
+
+    private boolean writesToUnavailableShare(View view) {
+        return !view.isWhole() && Objects.requireNonNull(submission).writtenShares().anyMatch(share -> view.isUnavailable(share.name()));
     }
 
     /** Returns how long the attempt has been on its way, less what its size explains. */

@@ -117,13 +117,17 @@ final class Diagnosis {
         }
         for (ShareHandle share : attempt.shares) {
             if (connection.isUnavailable(share.id())) {
-                return refused(
-                        RefusalReason.UNAVAILABLE,
-                        "Share '" + share.name() + "' is unavailable: its group has no majority, or is cut off from "
-                                + "this gateway. The cluster's status tells which.");
+                return refusedForLackOf(share.name());
             }
         }
         return null;
+    }
+
+    Ending refusedForLackOf(String share) {
+        return refused(
+                RefusalReason.UNAVAILABLE,
+                "Share '" + share + "' is unavailable: its group has no majority, or is cut off from "
+                        + "this gateway. The cluster's status tells which.");
     }
 
     /** Words a denial that no rerun would cure. */

@@ -20,6 +20,7 @@ final class Draft implements RawTransaction {
     /** Why the library ended a run before the body returned. */
     enum Stop {
         NEWER_SHARE,
+        SHARE_UNAVAILABLE,
         IN_DOUBT,
         AWAITS_CHANGE
     }
@@ -37,6 +38,7 @@ final class Draft implements RawTransaction {
     private @Nullable Stop stop;
 
     private @Nullable ShareKey doubtful;
+    private @Nullable String unavailableShare;
 
     /** Likewise recorded: the other thread's write is missing, so the rest must not commit. */
     private volatile @Nullable IllegalStateException useByAnotherThread;
@@ -101,6 +103,11 @@ final class Draft implements RawTransaction {
         return Objects.requireNonNull(doubtful);
     }
 
+    /** Returns the name of the unavailable share that stopped the run. */
+    String unavailableShare() {
+        return Objects.requireNonNull(unavailableShare);
+    }
+
     Collection<Touch> touches() {
         return touches.values();
     }
@@ -136,14 +143,19 @@ final class Draft implements RawTransaction {
     }
 
     boolean isOutdatedIn(View view) {
-        return closedShare() != null || overwrittenIn(view) != null;
+        return closedShare() != null || overwrittenIn(view) != null || (!view.isWhole() && touches.keySet().stream().anyMatch(view::isUnavailable));
     }
 
     private Touch touch(String share) {
         ShareCopy copy = snapshot.find(share);
         if (copy == null || snapshot.handle(share).isClosed()) {
-            if (views.latest().holds(share)) {
+            View latest = views.latest();
+            if (latest.holds(share)) {
                 throw stop(Stop.NEWER_SHARE);
+            }
+            if (latest.isUnavailable(share)) {
+                unavailableShare = share;
+                throw stop(Stop.SHARE_UNAVAILABLE);
             }
             throw new ShareNotOpenException(share);
         }

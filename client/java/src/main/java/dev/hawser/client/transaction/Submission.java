@@ -1,5 +1,7 @@
 package dev.hawser.client.transaction;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
@@ -69,6 +71,10 @@ final class Submission {
 
     boolean touchesNothing() {
         return shares.isEmpty();
+    }
+
+    Stream<ShareHandle> writtenShares() {
+        return IntStream.range(0, shares.size()).filter(i -> !attempt.parts().get(i).writes().isEmpty()).mapToObj(shares::get);
     }
 
     /** Tells whether it writes on the strength of what it read, and so is likely to lose if its snapshot is stale. */

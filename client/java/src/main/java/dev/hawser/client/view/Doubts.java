@@ -1,5 +1,6 @@
 package dev.hawser.client.view;
 
+import java.util.HashMap;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.TxId;
@@ -11,27 +12,35 @@ import java.util.Set;
 
 /**
  * Follows the commits that some open share has in doubt. Groups learn of a decision at different times, so one share may
- * get such a commit while another still shows the doubt. No view is published in between.
+ * get such a commit while another still shows the doubt. No view that holds both is published in between.
  */
 final class Doubts {
     private Set<TxId> ids = Set.of();
-    private final Set<TxId> arrivedInPart = new HashSet<>();
+
+    /** For each commit that is still in doubt somewhere, the names of the shares that have it. */
+    private final Map<TxId, Set<String>> arrivals = new HashMap<>();
 
     /** The doubts that were open during a catch-up, which may have hidden their arrival in another share. */
     private final Set<TxId> perhapsArrived = new HashSet<>();
 
-    Set<TxId> ids() {
-        return ids;
+    /** Returns the commits that some of the shares have in doubt. */
+    Set<TxId> idsIn(Collection<LiveShare> shares) {
+        return ids.isEmpty() ? ids : collectIds(shares);
     }
 
-    boolean holdBackTheView(Map<Integer, LiveShare> shares) {
-        if (!arrivedInPart.isEmpty()) {
-            return true;
+    /** Tells whether a view of just these shares might show a commit in one of them and its doubt in another. */
+    boolean wouldTear(Map<Integer, LiveShare> shares) {
+        if (arrivals.isEmpty() && perhapsArrived.isEmpty()) {
+            return false;
         }
-        return !perhapsArrived.isEmpty()
-                && shares.values().stream()
-                        .flatMap(share -> share.doubts().stream())
-                        .anyMatch(doubt -> perhapsArrived.contains(doubt.id()) && mayBeInAnother(doubt, shares));
+        return shares.values().stream()
+                .flatMap(share -> share.doubts().stream())
+                .anyMatch(doubt -> isInAnother(doubt, shares) || (perhapsArrived.contains(doubt.id()) && mayBeInAnother(doubt, shares)));
+    }
+
+    private boolean isInAnother(Doubt doubt, Map<Integer, LiveShare> shares) {
+        Set<String> names = arrivals.get(doubt.id());
+        return names != null && shares.values().stream().anyMatch(share -> names.contains(share.handle.name()));
     }
 
     /**
@@ -46,11 +55,16 @@ final class Doubts {
 
     /** Takes stock, and tells whether a commit has settled that watchers can no longer be given whole. */
     boolean recount(Collection<LiveShare> shares) {
-        Set<TxId> current = new HashSet<>();
-        shares.forEach(share -> share.doubts().forEach(doubt -> current.add(doubt.id())));
+        Set<TxId> current = collectIds(shares);
         ids = current;
-        arrivedInPart.retainAll(current);
+        arrivals.keySet().retainAll(current);
         return perhapsArrived.retainAll(current);
+    }
+
+    private static Set<TxId> collectIds(Collection<LiveShare> shares) {
+        Set<TxId> found = new HashSet<>();
+        shares.forEach(share -> share.doubts().forEach(doubt -> found.add(doubt.id())));
+        return found;
     }
 
     void onFrame(List<Trail.Stretch> stretches, boolean catchUp) {
@@ -63,15 +77,15 @@ final class Doubts {
         for (Trail.Stretch stretch : stretches) {
             stretch.forEachEntry(entry -> {
                 if (ids.contains(entry.id())) {
-                    entry.forEachChange(change -> noteArrival(entry.id(), change));
+                    entry.forEachChange(change -> noteArrival(entry.id(), stretch.share(), change));
                 }
             });
         }
     }
 
-    private void noteArrival(TxId id, Change change) {
+    private void noteArrival(TxId id, String share, Change change) {
         if (!change.key().isReserved()) {
-            arrivedInPart.add(id);
+            arrivals.computeIfAbsent(id, unused -> new HashSet<>()).add(share);
         }
     }
 }

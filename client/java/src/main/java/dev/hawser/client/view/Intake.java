@@ -1,5 +1,6 @@
 package dev.hawser.client.view;
 
+import java.util.stream.Stream;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.connection.Connection;
@@ -60,9 +61,15 @@ public final class Intake {
         return views.receivedTime();
     }
 
-    /** Returns the ids of the open shares, or none while some share is still joining. */
+    /** Returns the ids of the open shares that are not aside, or none while some share is still joining. */
     public List<Integer> openShares() {
         return views.idsIfAllAreCurrent();
+    }
+
+    /** Returns what a gateway must have to take this process over: the open shares, with those that are aside. */
+    public List<Integer> wantedShares() {
+        List<Integer> aside = views.sharesAside().stream().map(share -> share.handle.id()).toList();
+        return Stream.concat(openShares().stream(), aside.stream()).toList();
     }
 
     /** Returns the open shares that are in the groups of some shares. */

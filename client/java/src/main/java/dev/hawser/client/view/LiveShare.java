@@ -22,7 +22,9 @@ final class LiveShare {
         CURRENT,
         /** It is open here, but was left out when the session began, and has to be opened there again. */
         ADRIFT,
-        /** It was adrift, and the next frame brings a new copy. */
+        /** It is unavailable, and the session's frames go on without it. */
+        ASIDE,
+        /** It was adrift or aside, and the next frame brings a new copy. */
         REJOINING
     }
 
@@ -31,6 +33,12 @@ final class LiveShare {
 
     /** Whether the application has been given the handle. */
     boolean handedOut;
+
+    /** Whether views leave it out. That lasts from when it is set aside until it follows the frames again, and fits the other shares. */
+    boolean unavailable;
+
+    /** Whether the gateway has been asked to bring it back from aside, and has not answered. */
+    boolean askedBack;
 
     /** The group that the gateway last said it is in, or 0. */
     int group;
@@ -111,6 +119,14 @@ final class LiveShare {
     void dropStaged() {
         editor = new ContentsEditor(copy.pages(), seed, helper);
         endStaging();
+    }
+
+    /** Lets go of the copy. It comes back as a new one. */
+    void setAside() {
+        standing = Standing.ASIDE;
+        unavailable = true;
+        copy = ShareCopy.of(handle.name(), Pages.EMPTY);
+        dropStaged();
     }
 
     private void endStaging() {

@@ -116,11 +116,14 @@ public final class Openings {
                 .filter(name -> views.named(name) == null && !askedFor.containsKey(name))
                 .toList();
         if (!lacking.isEmpty()) {
-            ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking)));
+            // A request that outlived its call would keep shortcuts from moving the view for as long as the group is down.
+            ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking)))
+                    .retryOnlyWhile(() -> waiting.contains(opening));
         }
     }
 
-    private void ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
+    /** Asks for shares to join the session. None of them may be in its frames, or be asked for already. */
+    Requests.Request ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
         beforeAsking.run();
         Requests.Request request = requests.send(
                 number -> new ToGateway.Open(number, names, create),
@@ -132,6 +135,7 @@ public final class Openings {
                     advance();
                 });
         names.forEach(name -> askedFor.put(name, request));
+        return request;
     }
 
     private void onOpened(List<String> names, List<Integer> ids) {
@@ -207,7 +211,8 @@ public final class Openings {
                     .filter(Objects::nonNull)
                     .map(Requests.Request::obstacle)
                     .findFirst()
-                    .orElse("The copy has not arrived; check the cluster's status.");
+                    .orElse(distinct.stream().anyMatch(views.latest()::isUnavailable)
+ ? "Its group has no majority, or is cut off from this gateway." : "The copy has not arrived; check the cluster's status.");
             String what = names.size() == 1 ? "Share '" + names.get(0) + "'" : names.size() + " shares";
             fail(this, new UnavailableException(what + " could not be opened in time. " + obstacle));
         }

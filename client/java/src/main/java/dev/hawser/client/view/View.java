@@ -1,5 +1,6 @@
 package dev.hawser.client.view;
 
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Share;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.client.connection.Moment;
@@ -34,25 +35,30 @@ public final class View implements RawSnapshot {
 
     static View empty(Loop loop) {
         var stamp = new Stamp(0, Moment.now(loop), Set.of());
-        return new View(loop, new Layout(List.of(), Map.of()), new ShareCopy[0], stamp);
+        return new View(loop, new Layout(List.of(), Map.of(), List.of()), new ShareCopy[0], stamp);
     }
 
-    /** Returns a view of just these shares. */
+    /** Returns a view of just these shares, which has only the names of those that are unavailable. */
     View of(Collection<LiveShare> shares, Stamp next) {
+        List<ShareHandle> unavailable = new ArrayList<>(0);
         List<ShareHandle> handles = new ArrayList<>();
         Map<String, Integer> slots = new HashMap<>();
         for (LiveShare share : shares) {
-            slots.put(share.handle.name(), handles.size());
-            handles.add(share.handle);
+            if (!share.unavailable) {
+                slots.put(share.handle.name(), handles.size());
+                handles.add(share.handle);
+            } else if (!share.handle.isClosed()) {
+                unavailable.add(share.handle);
+            }
         }
-        return new View(loop, new Layout(handles, slots), new ShareCopy[handles.size()], next).updated(shares, next);
+        return new View(loop, new Layout(handles, slots, unavailable), new ShareCopy[handles.size()], next).updated(shares, next);
     }
 
     /** Returns a view of the same shares, some of which have changed. */
     View updated(Collection<LiveShare> changed, Stamp next) {
         @Nullable ShareCopy[] nextCopies = changed.isEmpty() ? copies : copies.clone();
         for (LiveShare share : changed) {
-            if (!share.handle.isClosed()) {
+            if (!share.handle.isClosed() && !share.unavailable) {
                 nextCopies[slotOf(share.handle.name())] = share.copy();
             }
         }
@@ -60,6 +66,10 @@ public final class View implements RawSnapshot {
     }
 
     View without(String share) {
+        if (isUnavailable(share)) {
+            List<ShareHandle> others = layout.unavailable.stream().filter(handle -> !handle.name().equals(share)).toList();
+            return new View(loop, new Layout(layout.handles, layout.slots, others), copies, stamp);
+        }
         if (!holds(share)) {
             return this;
         }
@@ -76,9 +86,11 @@ public final class View implements RawSnapshot {
     /** Returns this view less the shares that have been closed since it was made. */
     public View withoutClosedShares() {
         View view = this;
-        for (ShareHandle handle : layout.handles) {
-            if (handle.isClosed()) {
-                view = view.without(handle.name());
+        for (List<ShareHandle> handles : List.of(layout.handles, layout.unavailable)) {
+            for (ShareHandle handle : handles) {
+                if (handle.isClosed()) {
+                    view = view.without(handle.name());
+                }
             }
         }
         return view;
@@ -104,7 +116,7 @@ public final class View implements RawSnapshot {
     public ShareCopy reader(String share) {
         ShareCopy copy = find(share);
         if (copy == null) {
-            throw new ShareNotOpenException(share);
+            throw isUnavailable(share) ? new ShareUnavailableException(share) : new ShareNotOpenException(share);
         }
         return copy;
     }
@@ -138,6 +150,20 @@ public final class View implements RawSnapshot {
                 .toList();
     }
 
+    @Override
+    public List<String> unavailableShares() {
+        return isWhole() ? List.of() : layout.unavailable.stream().map(ShareHandle::name).toList();
+    }
+
+    /** Tells whether no share is unavailable. */
+    public boolean isWhole() {
+        return layout.unavailable.isEmpty();
+    }
+
+    public boolean isUnavailable(String share) {
+        return !isWhole() && !holds(share) && unavailableShares().contains(share);
+    }
+
     /** Tells whether some share shows a doubt in place of what the transaction writes. */
     public boolean isInDoubt(TxId id) {
         return !stamp.inDoubt.isEmpty() && stamp.inDoubt.contains(id);
@@ -152,8 +178,8 @@ public final class View implements RawSnapshot {
         return layout.slots.getOrDefault(share, -1);
     }
 
-    /** Where each share's copy is. Views share it until a share is opened or closed. */
-    private record Layout(List<ShareHandle> handles, Map<String, Integer> slots) {}
+    /** Where each share's copy is. Views share it until a share joins or leaves. */
+    private record Layout(List<ShareHandle> handles, Map<String, Integer> slots, List<ShareHandle> unavailable) {}
 
     /**
      * What a view knows besides its shares.

@@ -1,5 +1,7 @@
 package dev.hawser.client.view;
 
+import java.util.Collection;
+import java.util.function.Predicate;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.Share;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A frame's sections are <i>staged</i> in private editors as they come, and a broken link throws those away. Its end
  * makes them the <i>received</i> state, from which a new session resumes. That state is then <i>published</i>, unless a
  * commit has arrived only in part ({@link Doubts}) or a share is adrift.
+ *
+ * <p>A share whose group is lost is <i>set aside</i> ({@link Outages}). To the frames that is a close, and its return is an open, so
+ * neither can tear a view. Views leave it out as <i>unavailable</i> until it is back, and no doubt stands between it and the others.
  */
 public final class Views {
     /** A session's first message may have 16 KB. This leaves room for all but the token and the shares. */
@@ -54,6 +59,7 @@ public final class Views {
     private long receivedTime;
     private Moment freshAt;
     private final Set<LiveShare> adrift = new LinkedHashSet<>();
+    private final Set<LiveShare> unavailable = new LinkedHashSet<>();
     private final List<LiveShare> unpublished = new ArrayList<>();
     private Trail trail = new Trail();
     private boolean layoutStale;
@@ -61,6 +67,9 @@ public final class Views {
 
     /** Written under this object's lock, since any thread may take a share out of it. */
     private volatile View latest;
+
+    /** The view before the first that had an unavailable share, until all are back. It is guarded like the latest. */
+    private @Nullable View lastWhole;
 
     private final AtomicInteger closings = new AtomicInteger();
 
@@ -79,6 +88,11 @@ public final class Views {
         return latest;
     }
 
+    /** Returns the newest published view in which no share was unavailable. Any thread may call it. */
+    public synchronized View lastWhole() {
+        return lastWhole == null || latest.isWhole() ? latest : lastWhole.withoutClosedShares();
+    }
+
     /** Returns a number that changes whenever a share has been closed. Any thread may call it. */
     public int closings() {
         return closings.get();
@@ -94,14 +108,16 @@ public final class Views {
         return adrift.isEmpty();
     }
 
-    /** Resumes as many shares as fit in the message, and sets the rest adrift. */
+    /** Resumes as many shares as fit in the message, and sets the rest adrift. Those that are aside are named too, for pulses to report on. */
     public ToGateway.Hello hello(long cluster, String token) {
         var measured = new ByteWriter().writeString(token);
         resumed = new ArrayList<>();
         for (LiveShare share : byId.values()) {
-            if (share.standing == Standing.CURRENT && measured.size() < HELLO_BYTES) {
+            if ((share.standing == Standing.CURRENT || share.unavailable) && measured.size() < HELLO_BYTES) {
                 measured.writeVarint(share.handle.id());
                 resumed.add(share.handle.id());
+            } else if (share.unavailable) {
+                share.setAside();
             } else {
                 share.standing = Standing.ADRIFT;
                 adrift.add(share);
@@ -120,6 +136,7 @@ public final class Views {
                 connection.send(new ToGateway.Close(id));
             }
         }
+        sendAside(sharesAside());
     }
 
     void onSessionLost() {
@@ -127,6 +144,8 @@ public final class Views {
             share.dropStaged();
             if (share.standing == Standing.JOINING) {
                 forget(share);
+            } else if (share.standing == Standing.REJOINING && share.unavailable) {
+                share.setAside();
             }
         }
         clearFrame();
@@ -134,7 +153,7 @@ public final class Views {
 
     void onSection(Section section) {
         LiveShare share = byId.get(section.share());
-        if (share == null || share.standing == Standing.ADRIFT) {
+        if (share == null || share.standing == Standing.ADRIFT || share.standing == Standing.ASIDE) {
             return;
         }
         if (!share.isStaging()) {
@@ -171,7 +190,8 @@ public final class Views {
         doubts.onFrame(stagedEntries, stagedCatchUp);
         stagedEntries.forEach(trail::add);
         clearFrame();
-        heldBack = doubts.holdBackTheView(byId) || !adrift.isEmpty();
+        showThoseThatAreBack();
+        heldBack = doubts.wouldTear(sharesExcept(share -> share.unavailable)) || !adrift.isEmpty();
         if (heldBack) {
             holdBack();
         } else {
@@ -179,14 +199,66 @@ public final class Views {
         }
     }
 
+    /**
+     * A share may return with a commit that another still has in doubt, or the other way round. It then stays out a little longer,
+     * rather than hold back the view of all.
+     */
+    private void showThoseThatAreBack() {
+        if (!unavailable.isEmpty()
+                && unavailable.stream().anyMatch(share -> share.standing == Standing.CURRENT)
+                && !doubts.wouldTear(sharesExcept(share -> share.standing == Standing.ASIDE))) {
+            unavailable.forEach(share -> share.unavailable = share.standing != Standing.CURRENT);
+            unavailable.removeIf(share -> !share.unavailable);
+            layoutStale = true;
+            trail.breakOff();
+        }
+    }
+
+    /** Returns the open shares by id, less those unavailable ones that pass the test. */
+    private Map<Integer, LiveShare> sharesExcept(Predicate<LiveShare> leftOut) {
+        if (unavailable.isEmpty()) {
+            return byId;
+        }
+        Map<Integer, LiveShare> rest = new LinkedHashMap<>(byId);
+        unavailable.stream().filter(leftOut).forEach(share -> rest.remove(share.handle.id()));
+        return rest;
+    }
+
+    /** Has the frames go on without some current shares. The view keeps them until the next frame has come. */
+    void setAside(List<LiveShare> lost) {
+        lost.forEach(LiveShare::setAside);
+        unavailable.addAll(lost);
+        staging.removeAll(lost);
+        layoutStale = true;
+        if (doubts.recount(byId.values())) {
+            trail.breakOff();
+        }
+        sendAside(lost);
+    }
+
+    private void sendAside(List<LiveShare> shares) {
+        if (!shares.isEmpty()) {
+            connection.send(new ToGateway.SetAside(shares.stream().map(share -> share.handle.id()).toList()));
+        }
+    }
+
+    List<LiveShare> sharesAside() {
+        return unavailable.stream().filter(share -> share.standing == Standing.ASIDE).toList();
+    }
+
+    Collection<LiveShare> shares() {
+        return byId.values();
+    }
+
     long receivedTime() {
         return receivedTime;
     }
 
-    /** Returns the ids of the open shares, or none if any of them is not at the received view. */
+    /** Returns the ids of the shares that frames carry, or none if any of them is not at the received view. */
     List<Integer> idsIfAllAreCurrent() {
-        return byId.values().stream().allMatch(share -> share.standing == Standing.CURRENT)
-                ? List.copyOf(byId.keySet())
+        Map<Integer, LiveShare> carried = sharesExcept(share -> share.standing == Standing.ASIDE);
+        return carried.values().stream().allMatch(share -> share.standing == Standing.CURRENT)
+                ? List.copyOf(carried.keySet())
                 : List.of();
     }
 
@@ -209,6 +281,7 @@ public final class Views {
                 .filter(group -> group != 0)
                 .toList();
         return byId.values().stream()
+                .filter(share -> share.standing != Standing.ASIDE)
                 .filter(share -> ids.contains(share.handle.id()) || groups.contains(share.group))
                 .map(share -> share.handle.id())
                 .toList();
@@ -236,6 +309,7 @@ public final class Views {
         } else {
             ByteReader.require(share.handle.id() == id, "a share has changed its id");
             share.standing = Standing.REJOINING;
+            share.askedBack = false;
         }
         share.stageEmptyCopy();
         staging.add(share);
@@ -248,11 +322,13 @@ public final class Views {
         forget(share);
         staging.remove(share);
         adrift.remove(share);
+        unavailable.remove(share);
         layoutStale = true;
         if (!share.doubts().isEmpty() && doubts.recount(byId.values())) {
             trail.breakOff();
         }
-        if (share.standing != Standing.ADRIFT) {
+        // A close must not cross the answer to an open. Whoever has asked for the share closes it afterwards.
+        if (share.standing != Standing.ADRIFT && !share.askedBack) {
             connection.send(new ToGateway.Close(share.handle.id()));
         }
     }
@@ -320,10 +396,13 @@ public final class Views {
     }
 
     private void publish() {
-        var stamp = new View.Stamp(receivedTime, freshAt, doubts.ids());
+        var stamp = new View.Stamp(receivedTime, freshAt, doubts.idsIn(sharesExcept(share -> share.unavailable).values()));
         View view;
         synchronized (this) {
             view = layoutStale ? latest.of(byId.values(), stamp) : latest.updated(unpublished, stamp);
+            if (view.isWhole() || latest.isWhole()) {
+                lastWhole = view.isWhole() ? null : latest;
+            }
             latest = view;
         }
         if (!layoutStale && unpublished.isEmpty()) {

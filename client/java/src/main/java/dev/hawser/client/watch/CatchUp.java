@@ -1,5 +1,7 @@
 package dev.hawser.client.watch;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import dev.hawser.Changes;
 import dev.hawser.Commit;
 import dev.hawser.Snapshot;
@@ -20,8 +22,11 @@ import java.util.function.Predicate;
 final class CatchUp implements Changes, RawChanges {
     private final View before;
     private final View after;
+    private final Map<String, ShareCopy> lastSeen;
 
-    CatchUp(View before, View after) {
+    /** Takes, by name, the copies that the watcher last saw of the shares that were unavailable before. */
+    CatchUp(View before, View after, Map<String, ShareCopy> lastSeen) {
+        this.lastSeen = lastSeen;
         this.before = before;
         this.after = after;
     }
@@ -44,7 +49,8 @@ final class CatchUp implements Changes, RawChanges {
 
     @Override
     public Difference differenceAt(String share, Key key) {
-        return new Difference(key, before.peek(share, key), after.peek(share, key));
+        ShareCopy oldCopy = oldCopyOf(share);
+        return new Difference(key, oldCopy == null ? null : oldCopy.contents().get(key), after.peek(share, key));
     }
 
     @Override
@@ -64,12 +70,16 @@ final class CatchUp implements Changes, RawChanges {
         });
     }
 
+    private @Nullable ShareCopy oldCopyOf(String share) {
+        return after.holds(share) && lastSeen.containsKey(share) ? lastSeen.get(share) : before.find(share);
+    }
+
     private void visit(String share, KeyRange range, Predicate<Key> visitor) {
         ShareCopy newCopy = after.find(share);
         if (newCopy == null) {
             return;
         }
-        ShareCopy oldCopy = before.find(share);
+        ShareCopy oldCopy = oldCopyOf(share);
         Pages old = oldCopy == null ? Pages.EMPTY : oldCopy.pages();
         old.diff(newCopy.pages(), range, key -> key.isReserved() || visitor.test(key));
     }

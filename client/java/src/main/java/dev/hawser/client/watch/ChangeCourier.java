@@ -1,5 +1,9 @@
 package dev.hawser.client.watch;
 
+import dev.hawser.client.raw.ShareCopy;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import dev.hawser.Changes;
 import dev.hawser.Watcher;
 import dev.hawser.client.collections.LiveQuery;
@@ -22,6 +26,9 @@ final class ChangeCourier extends Courier {
     private @Nullable View caughtUp;
     private @Nullable View newest;
     private Trail trail = new Trail();
+
+    /** What the watcher last saw of the shares that are unavailable, so that it hears what has been deleted when they are back. */
+    private Map<String, ShareCopy> lastSeen = Map.of();
 
     ChangeCourier(Executor executor, Watcher watcher, BooleanSupplier hasEnded, Consumer<Courier> onClose) {
         super(executor, onClose);
@@ -64,12 +71,12 @@ final class ChangeCourier extends Courier {
         Changes changes;
         boolean matters = true;
         if (caughtUp != null) {
-            changes = new CatchUp(before, view);
+            changes = new CatchUp(before, view, lastSeen);
             caughtUp = null;
         } else {
             changes = new LoggedChanges(before, trail, view);
             // A live query may have asked whether a share is held, so to it a closing is a change.
-            matters = trail.touchesAShareOf(view) || watcher instanceof LiveQuery;
+            matters = trail.touchesAShareOf(view) || watcher instanceof LiveQuery || !view.unavailableShares().equals(before.unavailableShares());
             trail = new Trail();
             newest = null;
         }
@@ -77,6 +84,18 @@ final class ChangeCourier extends Courier {
             return () -> {};
         }
         seen = view;
+        lastSeen = view.isWhole() ? Map.of() : lastSeenOf(view.unavailableShares(), before);
         return () -> watcher.onChanges(view, changes);
+    }
+
+    private Map<String, ShareCopy> lastSeenOf(List<String> shares, View before) {
+        Map<String, ShareCopy> copies = new HashMap<>();
+        for (String share : shares) {
+            ShareCopy copy = before.holds(share) ? before.find(share) : lastSeen.get(share);
+            if (copy != null) {
+                copies.put(share, copy);
+            }
+        }
+        return copies;
     }
 }

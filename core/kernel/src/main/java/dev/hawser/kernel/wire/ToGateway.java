@@ -76,6 +76,17 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /**
+     * Takes shares out of the session's frames, so that those can move on without them. Pulses still name them while their group
+     * cannot be reached, and an {@code Open} brings them back.
+     */
+    record SetAside(List<Integer> shares) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(28).writeInts(shares);
+        }
+    }
+
     /** Asks for the names of the shares that the process may read. */
     record ListShares(int request, String prefix) implements ToGateway {
         @Override
@@ -270,6 +281,7 @@ public sealed interface ToGateway extends Message {
             case 19 -> new Hurry(in.readVarint());
             case 20 -> new Waited(TxId.read(in), in.readVarint());
             case 24 -> new MayMove(in.readList(ByteReader::readString));
+            case 28 -> new SetAside(in.readList(ByteReader::readInt));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -115,10 +115,11 @@ final class Actor {
         viewGaps = new Gaps(timetable);
     }
 
-    /** Returns whether the view holds every commit that was confirmed by then. */
+    /** Returns whether the view holds every open share, and every commit that was confirmed by then. */
     boolean isCurrentAsOf(long nanos) {
         Duration elapsed = Duration.ofNanos(System.nanoTime() - nanos);
-        return hawser.snapshot().age().compareTo(elapsed) < 0;
+        Snapshot view = hawser.snapshot();
+        return view.unavailableShares().isEmpty() && view.age().compareTo(elapsed) < 0;
     }
 
     void reportFigures() {

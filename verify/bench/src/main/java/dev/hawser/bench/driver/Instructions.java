@@ -1,5 +1,6 @@
 package dev.hawser.bench.driver;
 
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Snapshot;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Timetable;
@@ -67,6 +68,8 @@ record Instructions(
         background.execute(() -> {
             try {
                 reading.run();
+            } catch (ShareUnavailableException groupIsDown) {
+                // A console would show that, and read the share again when it is back.
             } catch (RuntimeException failure) {
                 measurements.violations.report("process " + number() + " could not read its view: " + failure);
             }

@@ -1,5 +1,8 @@
 package dev.hawser.bench.driver;
 
+import dev.hawser.TransactionStage;
+import dev.hawser.RefusalReason;
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
@@ -93,7 +96,7 @@ final class Sender {
         private volatile long lastAttemptNanos;
         private volatile long durableNanos;
         private volatile long outcomeNanos;
-        private boolean metDoubt;
+        private volatile boolean metDoubt;
 
         Flight(Actor actor, Job job, long startNanos, Consumer<Boolean> whenSettled) {
             this.actor = actor;
@@ -108,6 +111,10 @@ final class Sender {
                 stages = new CallStages(startNanos);
                 options = options.onStage(stages);
             }
+            if (!watch.lostShares().isEmpty()) {
+                // No workload waits for a change or a token, so this can only be the wait for an object in doubt.
+                options = options.onStage((stage, nanos) -> metDoubt = metDoubt || stage == TransactionStage.OTHER_WAIT);
+            }
             actor.hawser().runAsync(options, this::attempt).whenComplete(this::onOutcome);
         }
 
@@ -120,7 +127,7 @@ final class Sender {
         private void onOutcome(@Nullable Outcome<?> outcome, @Nullable Throwable failure) {
             long nowNanos = System.nanoTime();
             outcomeNanos = nowNanos;
-            metDoubt = outcome instanceof Outcome.Aborted<?> aborted && aborted.reason() == AbortReason.IN_DOUBT;
+            metDoubt |= outcome instanceof Outcome.Aborted<?> aborted && aborted.reason() == AbortReason.IN_DOUBT;
             actor.inFlight.decrementAndGet();
             if (outcome instanceof Outcome.Committed<?> commit && commit.inView()) {
                 actor.order()
@@ -129,8 +136,10 @@ final class Sender {
                 settle(true);
                 return;
             }
-            recordUnfinished(reasonOf(outcome), nowNanos);
-            if (failure != null) {
+            // A body's search outside its transaction may be the first to find that a share has left the view.
+            boolean lacksShare = failure != null && (failure instanceof ShareUnavailableException || failure.getCause() instanceof ShareUnavailableException);
+            recordUnfinished(lacksShare ? "refused " + RefusalReason.UNAVAILABLE : reasonOf(outcome), nowNanos);
+            if (failure != null && !lacksShare) {
                 measurements.violations.report(job.kind() + " threw in process " + actor.number() + ": " + failure);
             }
             if (outcome instanceof Outcome.Unknown<?> unknown) {

@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.server.directory.ShareEntry;
+import java.util.stream.Stream;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
@@ -24,6 +26,10 @@ public final class FrameStream {
     private final Outlet outlet;
     private final Counts counts;
     private final ShareSet open = new ShareSet();
+
+    /** Shares that the process wants back once their group answers again. No frame waits for them, or mentions them. */
+    private final ShareSet aside = new ShareSet();
+
     private final Joins joins;
     private final Hurry hurry;
     private final Cadence cadence;
@@ -60,7 +66,7 @@ public final class FrameStream {
         this.outlet = outlet;
         this.counts = counts;
         this.view = view;
-        this.joins = new Joins(routes, outlet, open, pacer.beatMicros(), this::stir);
+        this.joins = new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty());
         this.maker = new FrameMaker(routes, counts, open, joins, hurry, cadence, probes, this::hurry);
@@ -77,26 +83,45 @@ public final class FrameStream {
 
     public void closeShare(int id) {
         open.remove(id);
+        aside.remove(id);
         stir();
     }
 
-    public @Nullable OpenShare share(int id) {
-        return open.get(id);
+    /** Lets the frames go on without the shares. The next one is not left to the beat, as the view has stood still for them. */
+    public void setAside(List<Integer> ids) {
+        ids.forEach(id -> open.moveTo(aside, id));
+        hurry(routes.clock().now());
     }
 
-    /** Returns the shares that are open or waiting to join. */
+    public @Nullable OpenShare share(int id) {
+        OpenShare share = open.get(id);
+        return share != null ? share : aside.get(id);
+    }
+
+    /** Returns the shares that are open, set aside or waiting to join. */
     public List<OpenShare> heldShares() {
         List<OpenShare> held = new ArrayList<>(Arrays.asList(open.shares()));
+        held.addAll(Arrays.asList(aside.shares()));
         joins.shareSets().forEach(set -> held.addAll(Arrays.asList(set.shares())));
         return held;
     }
 
-    /** Returns how many shares are open or waiting to join. */
+    /** Returns how many shares are open, set aside or waiting to join. */
     public int heldCount() {
-        return open.size() + joins.shareSets().stream().mapToInt(ShareSet::size).sum();
+        return open.size() + aside.size() + joins.shareSets().stream().mapToInt(ShareSet::size).sum();
+    }
+
+    /** Returns how many shares would be held if these joined too. One that comes back from aside takes no more room. */
+    public int heldCountWith(List<ShareEntry> joining) {
+        return heldCount() + (int) joining.stream().filter(share -> aside.get(share.id()) == null).count();
+    }
+
+    public int asideCount() {
+        return aside.size();
     }
 
     public void allowWriting(Predicate<String> writable) {
+        aside.allowWriting(writable);
         open.allowWriting(writable);
         joins.shareSets().forEach(set -> set.allowWriting(writable));
     }
@@ -112,9 +137,10 @@ public final class FrameStream {
                     || share.tap().progress().isFeedStalled()
                     || routes.seemsLeaderless(share.group()));
         }
-        return open.unreachableGroup() == null
-                ? List.of()
-                : open.idsOf(share -> share.tap().progress().isUnreachable());
+        return Stream.of(open, aside)
+                .filter(set -> set.unreachableGroup() != null)
+                .flatMap(set -> set.idsOf(share -> share.tap().progress().isUnreachable()).stream())
+                .toList();
     }
 
     public long lagMicros() {
@@ -221,6 +247,7 @@ public final class FrameStream {
         writer.abandon();
         joins.clear();
         open.clear();
+        aside.clear();
     }
 
     private void onBeat() {

@@ -33,6 +33,7 @@ final class Joins {
     private final Routes routes;
     private final Outlet outlet;
     private final ShareSet open;
+    private final ShareSet aside;
     private final long beatMicros;
     private final Runnable wake;
     private final List<Join> waiting = new ArrayList<>();
@@ -56,10 +57,11 @@ final class Joins {
         }
     }
 
-    Joins(Routes routes, Outlet outlet, ShareSet open, long beatMicros, Runnable wake) {
+    Joins(Routes routes, Outlet outlet, ShareSet open, ShareSet aside, long beatMicros, Runnable wake) {
         this.routes = routes;
         this.outlet = outlet;
         this.open = open;
+        this.aside = aside;
         this.beatMicros = beatMicros;
         this.wake = wake;
     }
@@ -102,6 +104,7 @@ final class Joins {
         long needed = capture.tryJoin(join.shares.shares(), join.shares.latestAfter(Math.max(join.round, namedRound)));
         if (needed == 0) {
             Arrays.stream(join.shares.shares()).forEach(open::add);
+            join.ids.forEach(aside::remove);
             outlet.send(new Opened(join.request, join.ids));
             outlet.send(join.shares.placement());
             return true;

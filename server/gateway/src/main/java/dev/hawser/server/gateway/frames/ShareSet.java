@@ -28,6 +28,15 @@ final class ShareSet {
         release(byId.remove(id));
     }
 
+    /** Hands the hold on a share over to another set, if this one has it. */
+    void moveTo(ShareSet other, int id) {
+        OpenShare share = byId.remove(id);
+        if (share != null) {
+            release(null);
+            other.add(share);
+        }
+    }
+
     void clear() {
         for (OpenShare share : shares()) {
             remove(share.id());

@@ -116,7 +116,7 @@ final class Requests {
         Problem problem = Rights.lacking(caller.identity(), Right.READ, Rights.names(shares));
         if (problem != null) {
             fail(request, problem);
-        } else if (frames.heldCount() + shares.size() > maxOpenShares) {
+        } else if (frames.heldCountWith(shares) > maxOpenShares) {
             fail(request, new Problem(Code.INVALID, "a session may have at most " + maxOpenShares + " shares open"));
         } else {
             frames.join(request, services.hold(shares, caller.identity()));

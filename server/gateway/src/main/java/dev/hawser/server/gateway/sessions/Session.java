@@ -113,6 +113,8 @@ final class Session implements Caller {
         } else if (message instanceof ToGateway.Close close) {
             frames.closeShare(close.share());
             referrals.onSharesChanged();
+        } else if (message instanceof ToGateway.SetAside aside) {
+            frames.setAside(aside.shares());
         } else if (message instanceof ToGateway.Renew renew) {
             nextToken = renew.token();
             renewNext();

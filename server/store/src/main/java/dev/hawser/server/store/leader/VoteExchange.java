@@ -1,5 +1,8 @@
 package dev.hawser.server.store.leader;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
@@ -124,6 +127,7 @@ final class VoteExchange {
     /** Chases missing votes, parks what has waited too long, and gives up on attempts that never came. */
     void chase() {
         long now = context.nowMicros();
+        Set<Integer> lostGroups = new HashSet<>();
         exchanges.entrySet().removeIf(entry -> {
             Prepared prepared = state.undecided().get(entry.getKey());
             Exchange exchange = entry.getValue();
@@ -131,7 +135,7 @@ final class VoteExchange {
                 return false;
             }
             if (prepared != null) {
-                chase(prepared, exchange, now);
+                chase(prepared, exchange, lostGroups, now);
                 return false;
             }
             if (now - exchange.startedAtMicros < patienceMicros(entry.getKey(), exchange)) {
@@ -144,17 +148,32 @@ final class VoteExchange {
         });
     }
 
-    private void chase(Prepared prepared, Exchange exchange, long now) {
+    private void chase(Prepared prepared, Exchange exchange, Set<Integer> lostGroups, long now) {
         long patienceMicros = votePatienceMicros(prepared, exchange);
         long repeatMicros = prepared.isParked() ? 5 * askMicros : Math.max(askMicros, patienceMicros);
         long askPeriodMicros = exchange.asked ? repeatMicros : patienceMicros;
         if (now - exchange.askedAtMicros >= askPeriodMicros) {
             ask(prepared, exchange);
         }
-        if (!prepared.isParked() && !exchange.parking && isOverdue(prepared, exchange, now)) {
+        if (!prepared.isParked() && !exchange.parking && (isOverdue(prepared, exchange, now) || awaitsAny(lostGroups, prepared, exchange, now))) {
             exchange.parking = true;
             batcher.log(new Command.Park(prepared.id()), Haste.NEXT, Batcher.Callback.NONE);
         }
+        if (prepared.isParked() || exchange.parking) {
+            missingGroups(prepared, exchange).forEach(lostGroups::add);
+        }
+    }
+
+    /**
+     * Tells whether the attempt waits for a group for which an older one has been parked. Gateways go on sending attempts until they notice
+     * that a group is lost, and each would else hold the views back for the full time.
+     */
+    private boolean awaitsAny(Set<Integer> lostGroups, Prepared prepared, Exchange exchange, long now) {
+        return !lostGroups.isEmpty() && now - exchange.startedAtMicros >= askMicros && missingGroups(prepared, exchange).anyMatch(lostGroups::contains);
+    }
+
+    private Stream<Integer> missingGroups(Prepared prepared, Exchange exchange) {
+        return prepared.groups().stream().filter(group -> group != context.group() && !exchange.tally.hasYesFrom(group));
     }
 
     /** Returns the least patience with any group whose vote is missing. */

@@ -1,0 +1,94 @@
+package dev.hawser.client.view;
+
+import dev.hawser.client.connection.Connection;
+import dev.hawser.client.view.LiveShare.Standing;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a share whose group is lost leaves the view, and when it is opened again. Both follow the gateway's pulses. No promise
+ * rests on this class: any share could be set aside at any moment.
+ */
+public final class Outages {
+    private static final Logger LOG = LoggerFactory.getLogger(Outages.class);
+
+    private final Loop loop;
+    private final Connection connection;
+    private final Views views;
+    private final Openings openings;
+    private final long graceMicros;
+    private long welcomedAtMicros;
+
+    /**
+     * Makes the policy for one connection.
+     *
+     * @param graceMicros how long a new session keeps all its shares. After an outage of the whole cluster the groups come back one
+     *     by one, and it would else make every process copy the later ones' shares anew
+     */
+    public Outages(Loop loop, Connection connection, Views views, Openings openings, long graceMicros) {
+        this.loop = loop;
+        this.connection = connection;
+        this.views = views;
+        this.openings = openings;
+        this.graceMicros = graceMicros;
+    }
+
+    public void onWelcome() {
+        welcomedAtMicros = loop.nowMicros();
+    }
+
+    public void onPulse(ToProcess.Pulse pulse) {
+        Set<Integer> outOfReach = Set.copyOf(pulse.unavailable());
+        if (!outOfReach.isEmpty() && loop.nowMicros() - welcomedAtMicros >= graceMicros) {
+            setAsideLostShares();
+        }
+        List<LiveShare> back = views.sharesAside().stream()
+                .filter(share -> !share.askedBack && !outOfReach.contains(share.handle.id()))
+                .toList();
+        if (!back.isEmpty()) {
+            askBack(back);
+        }
+    }
+
+    /** A process that can reach none of its shares has nothing to gain, and keeps its whole snapshot. */
+    private void setAsideLostShares() {
+        List<LiveShare> lost = views.shares().stream()
+                .filter(share -> share.standing == Standing.CURRENT && isOutOfReach(share))
+                .toList();
+        if (!lost.isEmpty() && (openings.isAsking() || !views.shares().stream().allMatch(this::isOutOfReach))) {
+            LOG.warn("{} leave the view until their group can be reached again.", namesOf(lost));
+            views.setAside(lost);
+        }
+    }
+
+    private boolean isOutOfReach(LiveShare share) {
+        return connection.isUnavailable(share.handle.id());
+    }
+
+    /** If a group is lost again meanwhile, the request is not repeated. The next pulse tells which shares are worth another. */
+    private void askBack(List<LiveShare> shares) {
+        LOG.info("{} can be reached again.", namesOf(shares));
+        shares.forEach(share -> share.askedBack = true);
+        openings.ask(namesOf(shares), false, problem -> onNotBack(shares, problem)).retryOnlyWhile(() -> false);
+    }
+
+    private void onNotBack(List<LiveShare> shares, Problem problem) {
+        LOG.debug("{} are not back yet. {}", namesOf(shares), problem.text());
+        for (LiveShare share : shares) {
+            share.askedBack = false;
+            if (views.named(share.handle.name()) == null) {
+                connection.send(new ToGateway.Close(share.handle.id()));
+            }
+        }
+    }
+
+    private static List<String> namesOf(List<LiveShare> shares) {
+        return shares.stream().map(share -> share.handle.name()).toList();
+    }
+}
