@@ -11,7 +11,7 @@ public final class ShareUnavailableException extends HawserException {
 
     public ShareUnavailableException(String share) {
         super("Share '" + share + "' is unavailable: its group has no majority, or is cut off from this gateway. "
- + "It comes back by itself, and lastWholeSnapshot() has its last contents.");
+                + "It comes back by itself, and lastWholeSnapshot() has its last contents.");
         this.share = share;
     }
 

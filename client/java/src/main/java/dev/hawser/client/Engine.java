@@ -1,6 +1,5 @@
 package dev.hawser.client;
 
-import dev.hawser.client.view.Outages;
 import dev.hawser.ConnectionState;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.connection.Connection;
@@ -14,6 +13,7 @@ import dev.hawser.client.transaction.Calls;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.view.Intake;
 import dev.hawser.client.view.Openings;
+import dev.hawser.client.view.Outages;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
 import dev.hawser.client.view.Views;
@@ -64,7 +64,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
         openings = new Openings(loop, requests, views, intake::tellMainSession);
-        outages = new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
+        outages =
+                new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests);
         bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings);

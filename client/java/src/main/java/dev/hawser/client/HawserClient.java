@@ -219,8 +219,9 @@ public final class HawserClient implements Hawser {
 
     private static void requireOutsideBody(String method) {
         if (Bodies.isInsideBody()) {
-            throw new IllegalStateException("Inside a transaction, " + method + " would see another snapshot, and the commit "
-                    + "would not be checked against it. Pass the transaction to the collection instead.");
+            throw new IllegalStateException(
+                    "Inside a transaction, " + method + " would see another snapshot, and the commit "
+                            + "would not be checked against it. Pass the transaction to the collection instead.");
         }
     }
 

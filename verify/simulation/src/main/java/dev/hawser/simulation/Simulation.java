@@ -3,6 +3,7 @@ package dev.hawser.simulation;
 import dev.hawser.simulation.acts.CutOff;
 import dev.hawser.simulation.acts.Footrace;
 import dev.hawser.simulation.acts.GroupOutage;
+import dev.hawser.simulation.acts.LostGroups;
 import dev.hawser.simulation.acts.Maintenance;
 import dev.hawser.simulation.acts.PartialCut;
 import dev.hawser.simulation.acts.Recovery;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The run of one seed. A random cluster serves random applications through random faults. Then the faults are healed,
- * and it must recover. Most runs go on to one more act with time limits of its own. Last, both oracles judge it all.
+ * and it must recover. Each run goes on to one more act with time limits of its own. Last, both oracles judge it all.
  */
 public final class Simulation {
     private final long seed;
@@ -87,7 +88,7 @@ public final class Simulation {
             case 11 -> new Maintenance(stage).play();
             case 12, 13, 14 -> new Footrace(stage).play();
             case 15, 16 -> new PartialCut(stage).play();
-            default -> {}
+            default -> new LostGroups(stage).play();
         }
     }
 

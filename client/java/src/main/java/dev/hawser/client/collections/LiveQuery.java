@@ -139,7 +139,8 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         }
 
         private boolean listsTheSameShares(Snapshot later) {
-            return later.shares().equals(snapshot.shares()) && later.unavailableShares().equals(snapshot.unavailableShares());
+            return later.shares().equals(snapshot.shares())
+                    && later.unavailableShares().equals(snapshot.unavailableShares());
         }
 
         private static boolean differs(ShareWriter reads, ShareCopy later) {

@@ -1,6 +1,5 @@
 package dev.hawser.client.connection;
 
-import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -10,6 +9,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -63,7 +63,9 @@ public final class Requests {
         if (request == null) {
             return;
         }
-        if (isPassing(failed.problem()) && !(request.message instanceof ToGateway.Admin) && request.isWanted.getAsBoolean()) {
+        if (isPassing(failed.problem())
+                && !(request.message instanceof ToGateway.Admin)
+                && request.isWanted.getAsBoolean()) {
             request.retryLater(failed.problem());
         } else {
             request.cancel();

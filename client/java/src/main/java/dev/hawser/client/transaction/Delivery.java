@@ -129,11 +129,15 @@ final class Delivery {
         return view.isInDoubt(call.id)
                 || writesToUnavailableShare(view)
                 || (calls.connection.hasUnavailableShares()
-                        && Objects.requireNonNull(submission).shares.stream().anyMatch(share -> calls.connection.isUnavailable(share.id())));
+                        && Objects.requireNonNull(submission).shares.stream()
+                                .anyMatch(share -> calls.connection.isUnavailable(share.id())));
     }
 
     private boolean writesToUnavailableShare(View view) {
-        return !view.isWhole() && Objects.requireNonNull(submission).writtenShares().anyMatch(share -> view.isUnavailable(share.name()));
+        return !view.isWhole()
+                && Objects.requireNonNull(submission)
+                        .writtenShares()
+                        .anyMatch(share -> view.isUnavailable(share.name()));
     }
 
     /** Returns how long the attempt has been on its way, less what its size explains. */

@@ -143,7 +143,9 @@ final class Draft implements RawTransaction {
     }
 
     boolean isOutdatedIn(View view) {
-        return closedShare() != null || overwrittenIn(view) != null || (!view.isWhole() && touches.keySet().stream().anyMatch(view::isUnavailable));
+        return closedShare() != null
+                || overwrittenIn(view) != null
+                || (!view.isWhole() && touches.keySet().stream().anyMatch(view::isUnavailable));
     }
 
     private Touch touch(String share) {

@@ -1,7 +1,5 @@
 package dev.hawser.client.transaction;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
@@ -21,6 +19,8 @@ import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A finished run, ready to send. It is made on the body's thread, so that the loop has little left to do. */
@@ -74,7 +74,9 @@ final class Submission {
     }
 
     Stream<ShareHandle> writtenShares() {
-        return IntStream.range(0, shares.size()).filter(i -> !attempt.parts().get(i).writes().isEmpty()).mapToObj(shares::get);
+        return IntStream.range(0, shares.size())
+                .filter(i -> !attempt.parts().get(i).writes().isEmpty())
+                .mapToObj(shares::get);
     }
 
     /** Tells whether it writes on the strength of what it read, and so is likely to lose if its snapshot is stale. */

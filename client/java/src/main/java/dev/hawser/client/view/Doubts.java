@@ -1,10 +1,10 @@
 package dev.hawser.client.view;
 
-import java.util.HashMap;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.TxId;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,8 @@ final class Doubts {
         }
         return shares.values().stream()
                 .flatMap(share -> share.doubts().stream())
-                .anyMatch(doubt -> isInAnother(doubt, shares) || (perhapsArrived.contains(doubt.id()) && mayBeInAnother(doubt, shares)));
+                .anyMatch(doubt -> isInAnother(doubt, shares)
+                        || (perhapsArrived.contains(doubt.id()) && mayBeInAnother(doubt, shares)));
     }
 
     private boolean isInAnother(Doubt doubt, Map<Integer, LiveShare> shares) {

@@ -1,6 +1,5 @@
 package dev.hawser.client.view;
 
-import java.util.stream.Stream;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.connection.Connection;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,8 @@ public final class Intake {
 
     /** Returns what a gateway must have to take this process over: the open shares, with those that are aside. */
     public List<Integer> wantedShares() {
-        List<Integer> aside = views.sharesAside().stream().map(share -> share.handle.id()).toList();
+        List<Integer> aside =
+                views.sharesAside().stream().map(share -> share.handle.id()).toList();
         return Stream.concat(openShares().stream(), aside.stream()).toList();
     }
 

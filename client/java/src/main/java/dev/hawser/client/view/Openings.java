@@ -116,7 +116,8 @@ public final class Openings {
                 .filter(name -> views.named(name) == null && !askedFor.containsKey(name))
                 .toList();
         if (!lacking.isEmpty()) {
-            // A request that outlived its call would keep shortcuts from moving the view for as long as the group is down.
+            // A request that outlived its call would keep shortcuts from moving the view for as long as the group is
+            // down.
             ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking)))
                     .retryOnlyWhile(() -> waiting.contains(opening));
         }
@@ -211,8 +212,10 @@ public final class Openings {
                     .filter(Objects::nonNull)
                     .map(Requests.Request::obstacle)
                     .findFirst()
-                    .orElse(distinct.stream().anyMatch(views.latest()::isUnavailable)
- ? "Its group has no majority, or is cut off from this gateway." : "The copy has not arrived; check the cluster's status.");
+                    .orElse(
+                            distinct.stream().anyMatch(views.latest()::isUnavailable)
+                                    ? "Its group has no majority, or is cut off from this gateway."
+                                    : "The copy has not arrived; check the cluster's status.");
             String what = names.size() == 1 ? "Share '" + names.get(0) + "'" : names.size() + " shares";
             fail(this, new UnavailableException(what + " could not be opened in time. " + obstacle));
         }

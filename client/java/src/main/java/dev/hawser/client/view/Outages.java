@@ -75,7 +75,8 @@ public final class Outages {
     private void askBack(List<LiveShare> shares) {
         LOG.info("{} can be reached again.", namesOf(shares));
         shares.forEach(share -> share.askedBack = true);
-        openings.ask(namesOf(shares), false, problem -> onNotBack(shares, problem)).retryOnlyWhile(() -> false);
+        openings.ask(namesOf(shares), false, problem -> onNotBack(shares, problem))
+                .retryOnlyWhile(() -> false);
     }
 
     private void onNotBack(List<LiveShare> shares, Problem problem) {

@@ -1,8 +1,8 @@
 package dev.hawser.client.view;
 
-import dev.hawser.ShareUnavailableException;
 import dev.hawser.Share;
 import dev.hawser.ShareNotOpenException;
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
@@ -51,7 +51,8 @@ public final class View implements RawSnapshot {
                 unavailable.add(share.handle);
             }
         }
-        return new View(loop, new Layout(handles, slots, unavailable), new ShareCopy[handles.size()], next).updated(shares, next);
+        return new View(loop, new Layout(handles, slots, unavailable), new ShareCopy[handles.size()], next)
+                .updated(shares, next);
     }
 
     /** Returns a view of the same shares, some of which have changed. */
@@ -67,7 +68,9 @@ public final class View implements RawSnapshot {
 
     View without(String share) {
         if (isUnavailable(share)) {
-            List<ShareHandle> others = layout.unavailable.stream().filter(handle -> !handle.name().equals(share)).toList();
+            List<ShareHandle> others = layout.unavailable.stream()
+                    .filter(handle -> !handle.name().equals(share))
+                    .toList();
             return new View(loop, new Layout(layout.handles, layout.slots, others), copies, stamp);
         }
         if (!holds(share)) {
@@ -152,7 +155,9 @@ public final class View implements RawSnapshot {
 
     @Override
     public List<String> unavailableShares() {
-        return isWhole() ? List.of() : layout.unavailable.stream().map(ShareHandle::name).toList();
+        return isWhole()
+                ? List.of()
+                : layout.unavailable.stream().map(ShareHandle::name).toList();
     }
 
     /** Tells whether no share is unavailable. */

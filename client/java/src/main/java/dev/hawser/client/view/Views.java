@@ -1,7 +1,5 @@
 package dev.hawser.client.view;
 
-import java.util.Collection;
-import java.util.function.Predicate;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.Share;
@@ -16,6 +14,7 @@ import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -238,12 +238,15 @@ public final class Views {
 
     private void sendAside(List<LiveShare> shares) {
         if (!shares.isEmpty()) {
-            connection.send(new ToGateway.SetAside(shares.stream().map(share -> share.handle.id()).toList()));
+            connection.send(new ToGateway.SetAside(
+                    shares.stream().map(share -> share.handle.id()).toList()));
         }
     }
 
     List<LiveShare> sharesAside() {
-        return unavailable.stream().filter(share -> share.standing == Standing.ASIDE).toList();
+        return unavailable.stream()
+                .filter(share -> share.standing == Standing.ASIDE)
+                .toList();
     }
 
     Collection<LiveShare> shares() {
@@ -396,7 +399,10 @@ public final class Views {
     }
 
     private void publish() {
-        var stamp = new View.Stamp(receivedTime, freshAt, doubts.idsIn(sharesExcept(share -> share.unavailable).values()));
+        var stamp = new View.Stamp(
+                receivedTime,
+                freshAt,
+                doubts.idsIn(sharesExcept(share -> share.unavailable).values()));
         View view;
         synchronized (this) {
             view = layoutStale ? latest.of(byId.values(), stamp) : latest.updated(unpublished, stamp);

@@ -1,7 +1,5 @@
 package dev.hawser.client.watch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import dev.hawser.Changes;
 import dev.hawser.Commit;
 import dev.hawser.Snapshot;
@@ -14,9 +12,11 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The difference between two views, worked out only when it is asked for. */
 final class CatchUp implements Changes, RawChanges {

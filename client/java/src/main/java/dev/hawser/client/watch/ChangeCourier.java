@@ -1,14 +1,14 @@
 package dev.hawser.client.watch;
 
-import dev.hawser.client.raw.ShareCopy;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import dev.hawser.Changes;
 import dev.hawser.Watcher;
 import dev.hawser.client.collections.LiveQuery;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -76,7 +76,9 @@ final class ChangeCourier extends Courier {
         } else {
             changes = new LoggedChanges(before, trail, view);
             // A live query may have asked whether a share is held, so to it a closing is a change.
-            matters = trail.touchesAShareOf(view) || watcher instanceof LiveQuery || !view.unavailableShares().equals(before.unavailableShares());
+            matters = trail.touchesAShareOf(view)
+                    || watcher instanceof LiveQuery
+                    || !view.unavailableShares().equals(before.unavailableShares());
             trail = new Trail();
             newest = null;
         }

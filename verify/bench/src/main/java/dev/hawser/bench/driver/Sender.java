@@ -1,14 +1,14 @@
 package dev.hawser.bench.driver;
 
-import dev.hawser.TransactionStage;
-import dev.hawser.RefusalReason;
-import dev.hawser.ShareUnavailableException;
 import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
 import dev.hawser.Resolution;
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.TransactionStage;
 import dev.hawser.bench.measure.Bucket;
 import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.Gaps;
@@ -113,7 +113,8 @@ final class Sender {
             }
             if (!watch.lostShares().isEmpty()) {
                 // No workload waits for a change or a token, so this can only be the wait for an object in doubt.
-                options = options.onStage((stage, nanos) -> metDoubt = metDoubt || stage == TransactionStage.OTHER_WAIT);
+                options =
+                        options.onStage((stage, nanos) -> metDoubt = metDoubt || stage == TransactionStage.OTHER_WAIT);
             }
             actor.hawser().runAsync(options, this::attempt).whenComplete(this::onOutcome);
         }
@@ -137,7 +138,9 @@ final class Sender {
                 return;
             }
             // A body's search outside its transaction may be the first to find that a share has left the view.
-            boolean lacksShare = failure != null && (failure instanceof ShareUnavailableException || failure.getCause() instanceof ShareUnavailableException);
+            boolean lacksShare = failure != null
+                    && (failure instanceof ShareUnavailableException
+                            || failure.getCause() instanceof ShareUnavailableException);
             recordUnfinished(lacksShare ? "refused " + RefusalReason.UNAVAILABLE : reasonOf(outcome), nowNanos);
             if (failure != null && !lacksShare) {
                 measurements.violations.report(job.kind() + " threw in process " + actor.number() + ": " + failure);

@@ -50,6 +50,10 @@ public final class Recovery {
                             || survivor.hawser().snapshot().time() >= last.time(),
                     Stage.RECOVERY_MICROS,
                     () -> survivor + " catches up with time " + last.time());
+            cluster.await(
+                    () -> survivor.hawser().snapshot().unavailableShares().isEmpty(),
+                    Stage.RECOVERY_MICROS,
+                    () -> survivor + " has all its shares back");
             viewEverything(survivor);
         }
         auditor.hawser().close();

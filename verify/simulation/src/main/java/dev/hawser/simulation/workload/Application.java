@@ -10,6 +10,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.model.MapSubject;
 import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Violation;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -136,12 +137,27 @@ public final class Application {
         Runnable read = () -> audit.view(
                 client, snapshot, askedNanos, audit.lists().inUse(shares), dice.some(2, mix.subjectsIn(shares)));
         read.run();
+        if (!snapshot.unavailableShares().isEmpty()) {
+            lookAtLastWhole(snapshot);
+        }
         if (dice.chance(0.1)) {
             if (rereadHeldSnapshot != null) {
                 rereadHeldSnapshot.run();
             }
             rereadHeldSnapshot = read;
         }
+    }
+
+    /** It is not the view, so it is recorded like a snapshot that has been held from the start. */
+    private void lookAtLastWhole(Snapshot newest) {
+        Snapshot whole = client.hawser().lastWholeSnapshot();
+        audit.note(() -> client + " lacks " + newest.unavailableShares() + ", and was last whole at " + whole.time());
+        Violation.require(
+                whole.unavailableShares().isEmpty()
+                        && newest.unavailableShares().stream().noneMatch(newest::holds),
+                () -> client + " holds a share that is unavailable");
+        List<String> shares = client.sharesIn(whole);
+        audit.view(client, whole, 0, audit.lists().inUse(shares), dice.some(2, mix.subjectsIn(shares)));
     }
 
     private void openOrClose() {

@@ -81,7 +81,11 @@ public final class Audit {
             if (failure == null) {
                 long takenNanos = nowNanos();
                 Snapshot snapshot = client.hawser().snapshot();
-                List<Read> reads = readLists(client, snapshot, lists.all(shares));
+                // A share may have left the view again while the news of its opening waited for a thread.
+                List<String> available = shares.stream()
+                        .filter(share -> !snapshot.unavailableShares().contains(share))
+                        .toList();
+                List<Read> reads = readLists(client, snapshot, lists.all(available));
                 long atNanos = nowNanos();
                 record(new Event.Viewed(
                         client.name(), takenNanos, atNanos, snapshot.time(), atNanos - askedNanos, reads));

@@ -62,6 +62,12 @@ final class Watch implements Watcher {
                             .formatted(client, read.list(), snapshot.time()));
             lengths.put(read.list(), length);
         }
+        // What has changed while a share was unavailable must be told when it is back.
+        lastLengths.forEach((list, length) -> {
+            if (snapshot.unavailableShares().contains(list.share())) {
+                lengths.put(list, length);
+            }
+        });
         lastLengths = lengths;
     }
 

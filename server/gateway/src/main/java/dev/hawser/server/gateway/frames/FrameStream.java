@@ -1,10 +1,9 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.server.directory.ShareEntry;
-import java.util.stream.Stream;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,12 +108,17 @@ public final class FrameStream {
 
     /** Returns how many shares are open, set aside or waiting to join. */
     public int heldCount() {
-        return open.size() + aside.size() + joins.shareSets().stream().mapToInt(ShareSet::size).sum();
+        return open.size()
+                + aside.size()
+                + joins.shareSets().stream().mapToInt(ShareSet::size).sum();
     }
 
     /** Returns how many shares would be held if these joined too. One that comes back from aside takes no more room. */
     public int heldCountWith(List<ShareEntry> joining) {
-        return heldCount() + (int) joining.stream().filter(share -> aside.get(share.id()) == null).count();
+        return heldCount()
+                + (int) joining.stream()
+                        .filter(share -> aside.get(share.id()) == null)
+                        .count();
     }
 
     public int asideCount() {

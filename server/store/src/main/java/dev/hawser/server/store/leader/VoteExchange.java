@@ -1,8 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
@@ -15,11 +12,14 @@ import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import dev.hawser.server.store.safety.Voter;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,7 +155,9 @@ final class VoteExchange {
         if (now - exchange.askedAtMicros >= askPeriodMicros) {
             ask(prepared, exchange);
         }
-        if (!prepared.isParked() && !exchange.parking && (isOverdue(prepared, exchange, now) || awaitsAny(lostGroups, prepared, exchange, now))) {
+        if (!prepared.isParked()
+                && !exchange.parking
+                && (isOverdue(prepared, exchange, now) || awaitsAny(lostGroups, prepared, exchange, now))) {
             exchange.parking = true;
             batcher.log(new Command.Park(prepared.id()), Haste.NEXT, Batcher.Callback.NONE);
         }
@@ -169,11 +171,14 @@ final class VoteExchange {
      * that a group is lost, and each would else hold the views back for the full time.
      */
     private boolean awaitsAny(Set<Integer> lostGroups, Prepared prepared, Exchange exchange, long now) {
-        return !lostGroups.isEmpty() && now - exchange.startedAtMicros >= askMicros && missingGroups(prepared, exchange).anyMatch(lostGroups::contains);
+        return !lostGroups.isEmpty()
+                && now - exchange.startedAtMicros >= askMicros
+                && missingGroups(prepared, exchange).anyMatch(lostGroups::contains);
     }
 
     private Stream<Integer> missingGroups(Prepared prepared, Exchange exchange) {
-        return prepared.groups().stream().filter(group -> group != context.group() && !exchange.tally.hasYesFrom(group));
+        return prepared.groups().stream()
+                .filter(group -> group != context.group() && !exchange.tally.hasYesFrom(group));
     }
 
     /** Returns the least patience with any group whose vote is missing. */
