@@ -267,13 +267,7 @@ final class Call {
             return;
         }
         enter(Stage.IN_LINE);
-        if (patience.takesAnyKey()) {
-            lines.awaitShare(target.share);
-        } else if (patience.keepsItsKeys()) {
-            lines.awaitAllKeys(target, submission());
-        } else {
-            lines.awaitKey(target);
-        }
+        patience.joinLine(lines, target, submission());
     }
 
     /** A turn cannot be used before the view moves, and would hold others off until then. So the request waits, at its rank. */

@@ -40,12 +40,12 @@ final class Patience {
      * Tells whether the call needs the same keys run after run, and so must wait for all at once or be passed for ever.
      * If every waiting call held all its keys, a busy share would soon have no free ones.
      */
-    boolean keepsItsKeys() {
+    private boolean keepsItsKeys() {
         return steadyWaits >= STEADY_WAITS;
     }
 
     /** Tells whether the last run had no use for the key that the call had waited for, as when it picks any free slot. */
-    boolean takesAnyKey() {
+    private boolean takesAnyKey() {
         return takesAnyKey;
     }
 
@@ -58,5 +58,16 @@ final class Patience {
         return run.readAndWritten.contains(target)
                 ? triesForWrittenKeys++ < tuning.triesInProcess()
                 : triesForReadKeys++ < tuning.fewTries();
+    }
+
+    /** Has a call that lost on the key wait in the line that suits what its reruns have done so far. */
+    void joinLine(Lines.Member lines, ShareKey target, Submission attempt) {
+        if (takesAnyKey()) {
+            lines.awaitShare(target.share);
+        } else if (keepsItsKeys()) {
+            lines.awaitAllKeys(target, attempt);
+        } else {
+            lines.awaitKey(target);
+        }
     }
 }
