@@ -62,7 +62,7 @@ public final class Outages {
                 .filter(share -> share.standing == Standing.CURRENT && isOutOfReach(share))
                 .toList();
         if (!lost.isEmpty() && (openings.isAsking() || !views.shares().stream().allMatch(this::isOutOfReach))) {
-            LOG.warn("{} leave the view until their group can be reached again.", namesOf(lost));
+            LOG.info("{} leave the view until their group can be reached again.", namesOf(lost));
             views.setAside(lost);
         }
     }
