@@ -16,6 +16,7 @@ export type ToGateway =
   | (Question & { request: number })
   | { kind: 'hello'; cluster: bigint; token: string; view: number; shares: readonly number[]; isShortcut?: boolean }
   | { kind: 'close'; share: number }
+  | { kind: 'setAside'; shares: readonly number[] }
   | { kind: 'submit'; attempt: Attempt }
   | {
       kind: 'askTurn';
@@ -58,6 +59,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.list(message.names, (to, name) => to.string(name)).bool(message.create);
     case 'close':
       return out.byte(3).varint(message.share);
+    case 'setAside':
+      return out.byte(28).list(message.shares, (to, share) => to.varint(share));
     case 'listShares':
       return out.byte(4).varint(message.request).string(message.prefix);
     case 'submit':

@@ -79,6 +79,7 @@ class WireVectorsTest {
         messages.put("hello", new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)));
         messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
         messages.put("close", new ToGateway.Close(300));
+        messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 100, "move", claims));
