@@ -126,6 +126,19 @@ describe('a turn on a hot key', () => {
     expect(leader.take('submit').snapshot).toBe(102);
   });
 
+  test('does not report a wait for an excerpt that is late, since no lag would make up for that', async () => {
+    const { gateway, leader, rewriteSlot } = await hotYard();
+    await rewriteSlot();
+    gateway.answersExcerptsEmpty = false;
+    await leader.say(wire.turnIsNext(), add(YARD, 102), end(102), hint(), grantBy(leader));
+    await pass(3);
+
+    await gateway.say(berthThrough(110));
+
+    expect(leader.take('submit').snapshot).toBe(102);
+    expect(leader.takeAll('waited')).toEqual([]);
+  });
+
   test('waits with its frame for the end of a main frame', async () => {
     const { gateway, leader, rewriteSlot, time, counts } = await hotYard();
     await rewriteSlot();
@@ -231,6 +244,20 @@ describe('the view', () => {
     expect(slot()).toBe('new');
   });
 
+  test('follows only the main session for 30 s after such a catch-up, so a slow link loses one session and no more', async () => {
+    const { gateway, leader, time } = await hotYard();
+    await gateway.say(berthThrough(102));
+    await leader.say(end(102));
+    await gateway.say(wire.netChange(YARD, putSlot('slot', 'old')), end(101));
+    await pass(1000);
+    await gateway.say(wire.netChange(YARD, putSlot('slot', 'new')), end(200), hint());
+    expect([gateway.dials, leader.dials, time()]).toEqual([2, 1, 200]);
+
+    await gateway.say(end(31_000_000), hint());
+
+    expect(leader.dials).toBe(2);
+  });
+
   test('stands still while a share joins, which joins no lower', async () => {
     const { hawser, gateway, leader, time } = await hotYard();
     await gateway.say(berthThrough(110));
@@ -279,6 +306,13 @@ describe('a shortcut', () => {
     hawser.close();
 
     expect([leader.isLinked, vi.getTimerCount()]).toEqual([false, 0]);
+  });
+
+  test('ends if it brings more than the view can take', async () => {
+    const { leader } = await hotYard();
+    for (let time = 101; time <= 109; time++) await leader.say(put(time, 'x'.repeat(1_000_000)), end(time));
+
+    expect(leader.isLinked).toBe(false);
   });
 
   test('hands its turn to the main session if it sends a catch-up', async () => {

@@ -20,11 +20,22 @@ const MAX_HELD_BYTES = 8 << 20;
 export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
 export type ShortcutAnswer = Incoming<'committed' | 'denied' | 'refused' | 'turnGranted' | 'hotKey'>;
 
+/** A grant, and the view that it needs. */
+interface WaitingGrant {
+  readonly grant: Incoming<'turnGranted'>;
+  readonly view: number;
+  readonly cameAtMs: number;
+  /** Whether the excerpt had come, and did not reach far enough. No lag would make up for one that is late. */
+  readonly lagFellShort: boolean;
+}
+
 /** What all shortcuts of a process work with. */
 export interface Surroundings {
   readonly connection: Connection;
   readonly intake: Intake;
   readonly tokens: Tokens;
+  readonly awaitsExcerpt: boolean;
+  askForExcerpt(): void;
   onAnswer(answer: ShortcutAnswer): void;
   onFailed(shortcut: Shortcut): void;
 }
@@ -45,7 +56,7 @@ export class Shortcut {
   readonly #session: Session;
   readonly #awaitingExcerpt = new Map<TransactionId, AskTurn>();
   /** In order of the views that they need. */
-  readonly #awaitingView = new Map<TransactionId, { grant: Incoming<'turnGranted'>; view: number; cameAtMs: number }>();
+  readonly #awaitingView = new Map<TransactionId, WaitingGrant>();
   readonly #frame = new Map<number, Writer>();
   #frameBytes = 0;
   #frameEnd = 0;
@@ -84,10 +95,10 @@ export class Shortcut {
 
   /** Passes on the grants whose view has come. */
   onView(): void {
-    for (const [id, { grant, view, cameAtMs }] of this.#awaitingView) {
+    for (const [id, { grant, view, cameAtMs, lagFellShort }] of this.#awaitingView) {
       if (view > this.around.intake.received) return;
       this.#awaitingView.delete(id);
-      this.send({ kind: 'waited', id, micros: Math.round(1000 * (performance.now() - cameAtMs)) });
+      if (lagFellShort) this.send({ kind: 'waited', id, micros: Math.round(1000 * (performance.now() - cameAtMs)) });
       this.around.onAnswer(grant);
     }
   }
@@ -144,10 +155,9 @@ export class Shortcut {
 
   /** Asks the main session for an excerpt, and returns false if the process has no shares that would need one. */
   #fetchOtherShares(): boolean {
-    const { connection, intake } = this.around;
     const own = new Set(this.shares);
-    if (intake.openShares.every((share) => own.has(share))) return false;
-    connection.send({ kind: 'askExcerpt', view: intake.received });
+    if (this.around.intake.openShares.every((share) => own.has(share))) return false;
+    this.around.askForExcerpt();
     return true;
   }
 
@@ -175,10 +185,7 @@ export class Shortcut {
         this.#fetchOtherShares();
         return this.#tellView();
       case 'turnGranted':
-        if (this.#frameEnd <= around.intake.received) return around.onAnswer(message);
-        this.#awaitingView.delete(message.id);
-        this.#awaitingView.set(message.id, { grant: message, view: this.#frameEnd, cameAtMs: performance.now() });
-        return;
+        return this.#onGrant(message);
       case 'committed':
       case 'denied':
       case 'refused':
@@ -187,11 +194,19 @@ export class Shortcut {
     }
   }
 
+  #onGrant(grant: Incoming<'turnGranted'>): void {
+    const { around } = this;
+    if (this.#frameEnd <= around.intake.received) return around.onAnswer(grant);
+    const lagFellShort = !around.awaitsExcerpt;
+    this.#awaitingView.delete(grant.id);
+    this.#awaitingView.set(grant.id, { grant, view: this.#frameEnd, cameAtMs: performance.now(), lagFellShort });
+  }
+
   #onPulse({ unavailable }: Incoming<'pulse'>): void {
     this.#isProbeOut = false;
     this.around.connection.onAnsweredElsewhere();
     this.isReady = unavailable.length === 0;
-    if (!this.isReady && this.errands.size > 0) this.around.onFailed(this);
+    if ((!this.isReady && this.errands.size > 0) || this.#holdsTooMuch) this.around.onFailed(this);
   }
 
   #collect({ share, content, data }: Incoming<'framePart'>): void {
@@ -203,7 +218,11 @@ export class Shortcut {
 
   #hold(moreBytes: number): void {
     this.#frameBytes += moreBytes;
-    if (this.#frameBytes + this.around.intake.aheadBytes > MAX_HELD_BYTES) this.around.onFailed(this);
+    if (this.#holdsTooMuch) this.around.onFailed(this);
+  }
+
+  get #holdsTooMuch(): boolean {
+    return this.#frameBytes + this.around.intake.aheadBytes > MAX_HELD_BYTES;
   }
 
   /** A frame starts at the end of the last, or at a view that the process has said it has, which is what the intake needs. */

@@ -49,6 +49,7 @@ export class Shortcuts implements Surroundings {
   readonly #restsUntilMs = new Map<string, number>();
   /** A share never moves between groups. */
   readonly #groupOf = new Map<number, number>();
+  #excerptsAwaited = 0;
   #ticker: ReturnType<typeof setInterval> | undefined;
 
   constructor(
@@ -116,7 +117,17 @@ export class Shortcuts implements Surroundings {
     for (const shortcut of this.#byGateway.values()) shortcut.onView();
   }
 
+  get awaitsExcerpt(): boolean {
+    return this.#excerptsAwaited > 0;
+  }
+
+  askForExcerpt(): void {
+    this.#excerptsAwaited++;
+    this.connection.send({ kind: 'askExcerpt', view: this.intake.received });
+  }
+
   onExcerpt({ runs }: Incoming<'excerpt'>): void {
+    this.#excerptsAwaited = Math.max(0, this.#excerptsAwaited - 1);
     this.intake.onRuns(runs);
     for (const shortcut of this.#byGateway.values()) shortcut.onExcerpt();
   }
@@ -125,6 +136,7 @@ export class Shortcuts implements Surroundings {
   closeAll(): void {
     for (const shortcut of this.#byGateway.values()) shortcut.close();
     this.#byGateway.clear();
+    this.#excerptsAwaited = 0;
     if (this.connection.state === 'closed') this.#stopTicking();
   }
 

@@ -4,6 +4,9 @@ import { readId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Views } from './views.js';
 
+/** How long the view follows only the main session, after that has sent a catch-up which could not be used. */
+const MAIN_ONLY_MICROS = 30_000_000;
+
 /** All of one share's entries from some time up to `through`, which the share has closed. */
 export type Run = Incoming<'excerpt'>['runs'][number];
 
@@ -23,6 +26,7 @@ export class Intake {
   /** The main session's next frame starts here or later, and never beyond the received view. */
   #mainView = 0;
   #toldView = 0;
+  #mainOnlyUntilView = 0;
   #isInMainFrame = false;
   #isJoining = false;
 
@@ -46,7 +50,7 @@ export class Intake {
 
   /** Whether entries from elsewhere could move the view now. A share must not join below the view, so an open holds it still. */
   get takesEntriesAhead(): boolean {
-    return !this.isOpening() && !this.#isJoining;
+    return this.received >= this.#mainOnlyUntilView && !this.isOpening() && !this.#isJoining;
   }
 
   /** Tells the main session of the received view, if that has got ahead of it. */
@@ -73,6 +77,10 @@ export class Intake {
 
   onMainPart(part: Incoming<'framePart'>): void {
     this.#isInMainFrame = true;
+    if (part.content !== 'entries' && (this.#isAhead || this.received < this.#mainOnlyUntilView)) {
+      // A slow link gets one catch-up after another, and each would else cost it a new session.
+      this.#mainOnlyUntilView = this.received + MAIN_ONLY_MICROS;
+    }
     if (!this.#isAhead) this.views.onFramePart(part);
     else if (part.content === 'entries') this.#stage(part.share, between(part.data, this.received, Infinity));
     // A catch-up has no times to trim by. It is rare, and a new session starts from the right view.
