@@ -19,6 +19,16 @@ as one schedule for both would have changed both tests. Where the two differed, 
 
 The audit now also leaves a `diary.txt`, with times of day. No limit, duration, seed or workload changed.
 
+**What a second reader found weaker,** and put back:
+
+- The audit no longer noticed a renamed field of the status. `StatusFields` now holds each status against the names that the audit used to read.
+- Holding back new connections is harder on a caller, but the audit had lost two things that its own proxy did: a callee got connections that stayed silent, and links healed at different moments, so held bytes overtook each other.
+  Its network is now *ragged*: every other connection is made at once, and links heal in a random order over 10 ms. Torture's is unchanged.
+- Freezing a client that had ended used to throw, in the audit and in `SlowSubscriberTest`, and had become silent. It throws again.
+- Without zones, torture used to demand that each group is wanted on some server, and had come to demand nothing. It demands that again.
+
+Sending the signals together is no weaker than a thread for each, and with zones the audit's rule demands all that torture's did.
+
 **The drill stays apart.** It is a shell script that types the guide's own commands into machines with systemd. It has no proxy, diary or client of its own to share, and going through Java would lose what it is for.
 
 `verify/tools` adds the demo and the tools to the `hawser` command, so `cli` and the server's distribution no longer depend on them. The demo tells the story of a small `peak`, so `examples/demo` uses the benchmark rather than a copy of it.

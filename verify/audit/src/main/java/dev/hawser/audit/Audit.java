@@ -78,7 +78,7 @@ final class Audit {
     }
 
     void runLocally(Layout layout) throws IOException {
-        try (Network network = new Network();
+        try (Network network = Network.ragged();
                 LocalCluster cluster = LocalCluster.create(folder.resolve("cluster"), plan(layout, network))) {
             Switchboard switchboard = settings.rush ? new Switchboard(cluster, network, folder) : null;
             Fleet fleet = new Fleet(cluster, layout.servers());

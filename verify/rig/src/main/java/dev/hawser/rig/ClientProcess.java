@@ -58,16 +58,13 @@ public final class ClientProcess {
                 .join();
     }
 
+    /** Throws if the program has ended, since a test of a frozen program would then test nothing. */
     public void freeze() {
-        if (isAlive()) {
-            Signals.freeze(process.pid());
-        }
+        Signals.freeze(process.pid());
     }
 
     public void thaw() {
-        if (isAlive()) {
-            Signals.thaw(process.pid());
-        }
+        Signals.thaw(process.pid());
     }
 
     /** Kills the program, and waits until it is gone. What it has printed can still be read. */

@@ -4,8 +4,10 @@ import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.FreePorts;
 import dev.hawser.launch.ServerProcess;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,7 +16,27 @@ import java.util.function.UnaryOperator;
 
 /** A proxy on every link between the nodes of a local cluster and its clients. Any thread may call it. */
 public final class Network implements AutoCloseable {
+    private static final Duration RAGGED_HEALING = Duration.ofMillis(10);
+
     private final List<Link> links = new CopyOnWriteArrayList<>();
+    private final boolean ragged;
+
+    /** Makes a network whose cuts hold back the start of every connection too, and heal at once. */
+    public Network() {
+        this(false);
+    }
+
+    private Network(boolean ragged) {
+        this.ragged = ragged;
+    }
+
+    /**
+     * Makes a network whose cuts have ragged edges. Every other connection is still made, or refused if nobody listens, and then
+     * stays silent. The links heal one by one in a random order, so that the bytes which they held back overtake each other.
+     */
+    public static Network ragged() {
+        return new Network(true);
+    }
 
     /** A server by its id, or a client by its seat: the number under which its routes were made. */
     public record Node(boolean isServer, int number) {
@@ -45,7 +67,7 @@ public final class Network implements AutoCloseable {
 
     /** Does the same with a proxy that listens at the given front, and passes what the caller sends through a filter. */
     public String route(Node caller, Node callee, String front, String address, UnaryOperator<InputStream> filter) {
-        var proxy = new Proxy(front, address, filter);
+        var proxy = new Proxy(front, address, filter, ragged);
         links.add(new Link(caller, callee, proxy));
         return proxy.address();
     }
@@ -104,13 +126,24 @@ public final class Network implements AutoCloseable {
     }
 
     /** Healing twice must not open a valve that another cut has shut too. */
-    private static Runnable shut(List<Valve> valves) {
+    private Runnable shut(List<Valve> valves) {
         valves.forEach(Valve::shut);
         var healed = new AtomicBoolean();
         return () -> {
             if (!healed.getAndSet(true)) {
-                valves.forEach(Valve::open);
+                open(valves);
             }
         };
+    }
+
+    private void open(List<Valve> valves) {
+        List<Valve> inTurn = new ArrayList<>(valves);
+        if (ragged) {
+            Collections.shuffle(inTurn);
+        }
+        for (Valve valve : inTurn) {
+            Waits.sleep(ragged ? RAGGED_HEALING.dividedBy(inTurn.size()) : Duration.ZERO);
+            valve.open();
+        }
     }
 }

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 /**
  * Carries TCP connections on loopback, and can go silent as a broken network does: while a valve is shut nothing passes
  * that way, not even the news that a connection has ended. What was sent meanwhile arrives late, as TCP would resend it.
+ * New connections wait too, except that in a {@linkplain Network#ragged ragged} network every other one is made at once.
  */
 public final class Proxy implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 << 10;
@@ -26,6 +27,7 @@ public final class Proxy implements AutoCloseable {
     private final String address;
     private final String target;
     private final UnaryOperator<InputStream> filter;
+    private final boolean letsSomeConnect;
     private final ServerSocket listener;
     private final Valve forward = new Valve();
     private final Valve backward = new Valve();
@@ -42,10 +44,11 @@ public final class Proxy implements AutoCloseable {
 
     /** Starts a proxy that passes what each connection sends to the target through a filter. */
     public Proxy(String target, UnaryOperator<InputStream> filter) {
-        this(FreePorts.nextAddress(), target, filter);
+        this(FreePorts.nextAddress(), target, filter, false);
     }
 
-    Proxy(String address, String target, UnaryOperator<InputStream> filter) {
+    Proxy(String address, String target, UnaryOperator<InputStream> filter, boolean letsSomeConnect) {
+        this.letsSomeConnect = letsSomeConnect;
         this.address = address;
         this.target = target;
         this.filter = filter;
@@ -86,21 +89,24 @@ public final class Proxy implements AutoCloseable {
 
     private void accept() {
         try {
-            while (!listener.isClosed()) {
+            for (int count = 1; !listener.isClosed(); count++) {
                 Socket caller = listener.accept();
+                boolean connectsAtOnce = letsSomeConnect && count % 2 == 0;
                 sockets.add(caller);
-                threads.execute(() -> carry(caller));
+                threads.execute(() -> carry(caller, connectsAtOnce));
             }
         } catch (IOException | RejectedExecutionException closed) {
             reset();
         }
     }
 
-    private void carry(Socket caller) {
+    private void carry(Socket caller, boolean connectsAtOnce) {
         var callee = new Socket();
         sockets.add(callee);
         try {
-            forward.awaitOpen();
+            if (!connectsAtOnce) {
+                forward.awaitOpen();
+            }
             callee.connect(resolve(target));
             threads.execute(() -> pump(callee, caller, backward, UnaryOperator.identity()));
             pump(caller, callee, forward, filter);

@@ -64,6 +64,30 @@ class NetworkTest {
         assertThat(next(server)).isEqualTo(-1);
     }
 
+    @Test
+    void aRaggedCutLetsEveryOtherConnectionBeMadeButNoByteThrough() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (Network ragged = Network.ragged();
+                var listener = new ServerSocket(0, 2, loopback)) {
+            String front = ragged.route(CLIENT.get(0), SERVER.get(0), "127.0.0.1:" + listener.getLocalPort());
+            Runnable heal = ragged.cut(CLIENT, SERVER);
+            listener.setSoTimeout(60_000);
+            try (var held = new Socket(loopback, Addresses.parse(front).getPort());
+                    var made = new Socket(loopback, Addresses.parse(front).getPort());
+                    Socket accepted = listener.accept()) {
+                held.getOutputStream().write(1);
+                made.getOutputStream().write(2);
+                assertSilent(accepted);
+
+                heal.run();
+                assertThat(next(accepted)).isEqualTo(2);
+                try (Socket late = listener.accept()) {
+                    assertThat(next(late)).isEqualTo(1);
+                }
+            }
+        }
+    }
+
     private static int next(Socket socket) throws IOException {
         socket.setSoTimeout(60_000);
         return socket.getInputStream().read();

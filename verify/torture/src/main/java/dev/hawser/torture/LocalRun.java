@@ -43,7 +43,9 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
             var fleet = new Fleet(cluster, shape.servers);
             try (var referee = new Referee(fleet::addresses, load, diary)) {
                 referee.clients().start(seat -> addressesFor(seat, cluster, network));
-                playRounds(fleet, new Zones(cluster, Math.min(shape.zones, shape.replicas)), network, referee);
+                // Servers that were given no zone are all in one.
+                var zones = new Zones(cluster, Math.min(Math.max(1, shape.zones), shape.replicas));
+                playRounds(fleet, zones, network, referee);
             }
         }
     }

@@ -54,6 +54,11 @@ final class Desk {
     /** Returns the status, if one came, and records where it puts the replicas. */
     Optional<ClusterStatus> inspect() {
         Optional<ClusterStatus> status = operator.ask();
+        if (status.isPresent()) {
+            StatusFields.missingFrom(operator.lastAnswer())
+                    .forEach(field -> evidence.add(
+                            new Event.Probed(Topic.OPERATIONS, "the status's field " + field, "there", "missing")));
+        }
         for (Zones.Placement placement : status.map(zones::placements).orElse(List.of())) {
             long found = Math.min(placement.zones(), zones.due());
             evidence.add(new Event.Probed(Topic.ZONES, placement.claim(), zones.due() + " zones", found + " zones"));

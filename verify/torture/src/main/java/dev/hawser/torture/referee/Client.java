@@ -46,11 +46,15 @@ public final class Client {
     }
 
     public void freeze() {
-        process.freeze();
+        if (process.isAlive()) {
+            process.freeze();
+        }
     }
 
     public void thaw() {
-        process.thaw();
+        if (process.isAlive()) {
+            process.thaw();
+        }
     }
 
     @Override
