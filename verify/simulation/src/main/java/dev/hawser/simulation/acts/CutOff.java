@@ -16,6 +16,9 @@ import java.util.List;
 /**
  * A process is cut off, or its gateway is. From two seconds later on it is never left wondering: its commits are
  * refused, or go through another gateway. It reads on meanwhile, with an honest age.
+ *
+ * <p>It is played twice. The second process is tuned at random, and must meet every demand but one: that another gateway serves it
+ * in time.
  */
 public final class CutOff {
     private static final long NOTICE_MICROS = Micros.ofSeconds(2);
@@ -30,7 +33,11 @@ public final class CutOff {
     }
 
     public void play() {
-        SimulatedClient client = cluster.connect(stage.shares());
+        cutOff(cluster.connect(stage.shares()), true);
+        cutOff(cluster.connect(cluster.newClientOfDrawnTuning(0), stage.shares()), false);
+    }
+
+    private void cutOff(SimulatedClient client, boolean boundsProgress) {
         boolean gatewaysAreSpare =
                 cluster.shape().minority() > 0 || cluster.stores().stream().noneMatch(cluster.gateways()::contains);
         boolean behindGateway = gatewaysAreSpare && stage.dice().chance(0.5);
@@ -45,7 +52,7 @@ public final class CutOff {
         Violation.require(
                 job.fate() == Fate.REFUSED || (hasAnotherGateway && job.fate() == Fate.COMMITTED),
                 () -> "two seconds after " + host + " was cut off, " + job + " ended as " + job.outcome());
-        if (hasAnotherGateway) {
+        if (hasAnotherGateway && boundsProgress) {
             cluster.await(
                     () -> client.hawser().snapshot().age().toMillis() < 1_000,
                     Stage.RECOVERY_MICROS,

@@ -151,7 +151,12 @@ public final class SimulatedCluster {
 
     /** Starts a process that may be tuned at random. The acts that bound progress start theirs with the shipped tuning. */
     public SimulatedClient newClientOfAnyTuning(int bodyLagMicros) {
-        return newClient(bodyLagMicros, gateways(), dice.chance(0.5) ? ClientTunings.draw(dice) : ClientTuning.DEFAULT);
+        return dice.chance(0.5) ? newClientOfDrawnTuning(bodyLagMicros) : newClient(bodyLagMicros);
+    }
+
+    /** Starts a process that is tuned at random. */
+    public SimulatedClient newClientOfDrawnTuning(int bodyLagMicros) {
+        return newClient(bodyLagMicros, gateways(), ClientTunings.draw(dice));
     }
 
     private SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given, ClientTuning tuning) {
@@ -164,7 +169,11 @@ public final class SimulatedCluster {
 
     /** Starts a process, and runs until it has the shares open. */
     public SimulatedClient connect(List<String> shares) {
-        SimulatedClient client = newClient(0);
+        return connect(newClient(0), shares);
+    }
+
+    /** Runs until a process that has just started has the shares open. */
+    public SimulatedClient connect(SimulatedClient client, List<String> shares) {
         await(client.open(shares), Micros.ofSeconds(5), client + " opens " + shares);
         return client;
     }
