@@ -17,4 +17,5 @@ It now has the design of the [Java client](shortcut.md), class for class: `HotKe
 ## What we saw
 
 `hot-key.test.ts` has six Node processes take numbers from one object on three real servers, and kills the object's leader. In its first run, on a busy machine, they made 397 commits, 62 to 68 each. Every process used a shortcut
-before the kill. After it, the three that were not connected to the new leader's server did. We have not measured the handoff of TypeScript processes across machines.
+before the kill. After it, the three that were not connected to the new leader's server did. With a fault planted in `Intake`, which trimmed 2 ms too much, the test failed: 404 commits were confirmed, on 353 numbers.
+We have not measured the handoff of TypeScript processes across machines.
