@@ -64,6 +64,10 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.#onView();
   }
 
+  heldShares(): { view: number; shares: number[] } {
+    return { view: this.views.receivedTime, shares: this.views.receivedShares };
+  }
+
   holdings(): { view: number; shares: number[] } {
     this.#resumedShares = this.views.receivedShares;
     return { view: this.views.receivedTime, shares: this.#resumedShares };
@@ -99,10 +103,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'turnGranted':
         return this.calls.onMessage(message);
       case 'closing':
-        return this.connection.send({ kind: 'leave' });
       case 'referral':
-        // Without a second session to prepare the next gateway, a move could stall the view for seconds.
-        return this.connection.send({ kind: 'stay' });
       case 'pulse':
       case 'gateways':
       case 'fallbacks':

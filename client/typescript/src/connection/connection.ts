@@ -2,8 +2,10 @@ import { refusalFor, RefusedError } from '../errors.js';
 import { type Refused, refused } from '../outcomes.js';
 import { encode, type ToGateway } from '../wire/to-gateway.js';
 import type { Incoming, Problem, ToProcess } from '../wire/to-process.js';
+import { Addresses } from './addresses.js';
 import { Probes } from './probes.js';
-import { Session } from './session.js';
+import { RouteChooser } from './route-chooser.js';
+import { Session, type SessionListener } from './session.js';
 import type { SocketOpener } from './socket.js';
 import type { Tokens } from './tokens.js';
 import { Waking } from './waking.js';
@@ -19,6 +21,8 @@ export type ConnectionState = 'connected' | 'degraded' | 'disconnected' | 'close
 export interface ConnectionListener {
   /** Says what the process holds, to start a session. */
   holdings(): { view: number; shares: number[] };
+  /** Says the same, so that a gateway gets ready for it. This changes nothing in the process. */
+  heldShares(): { view: number; shares: number[] };
   /** A `welcome` begins a session, which knows nothing of what was sent before. */
   onMessage(message: ToProcess): void;
   onSessionLost(): void;
@@ -34,10 +38,8 @@ const DISCONNECTED_TICKS = 7;
 /** One each for TCP, TLS, the upgrade to a WebSocket and the hello, and one to spare. */
 const ROUND_TRIPS_TO_DIAL = 5;
 const SETTLED_TICKS = 4;
-const FIRST_MOVE_TICKS = 8;
-const MAX_MOVE_TICKS = 120;
-const FIRST_REDIAL_MS = 40;
-const MAX_REDIAL_MS = 1000;
+/** So many ids leave a hello room for any usual token. */
+const MAX_NAMED_SHARES = 2048;
 
 /** Keeps a session with some gateway. The state follows how long none has answered, not whether a link is up. */
 export class Connection {
@@ -45,18 +47,18 @@ export class Connection {
   readonly probes = new Probes();
 
   readonly #waking = new Waking(DISCONNECTED_TICKS - 1);
+  readonly #addresses: Addresses;
+  readonly #chooser: RouteChooser;
   #trouble: Problem;
   #session: Session | undefined;
   #ticker: ReturnType<typeof setInterval> | undefined;
   #redial: ReturnType<typeof setTimeout> | undefined;
-  #nextUrl: number;
+  /** During an outage, a session may only ask whether its gateway would take one. */
+  #onlyAsks = false;
   #cluster = 0n;
   #sessionToken = '';
   #unavailable = new Set<number>();
-  #failedSessions = 0;
   #silentTicks = DISCONNECTED_TICKS;
-  #degradedTicks = 0;
-  #moveAfterTicks = FIRST_MOVE_TICKS;
 
   constructor(
     private readonly urls: readonly string[],
@@ -64,7 +66,16 @@ export class Connection {
     private readonly tokens: Tokens,
     private readonly listener: ConnectionListener,
   ) {
-    this.#nextUrl = Math.floor(Math.random() * urls.length);
+    this.#addresses = new Addresses(urls);
+    this.#chooser = new RouteChooser(this.#addresses, {
+      dial: (url, candidate) => this.#dialCandidate(url, candidate),
+      candidateHello: (namesShares) => this.#candidateHello(namesShares),
+      holdsNothing: () => listener.heldShares().shares.length === 0,
+      unavailableShares: () => this.#unavailable.size,
+      dialTicks: () => this.#dialTicks,
+      send: (message) => this.send(message),
+      switchTo: (url, why) => this.#switchTo(url, why),
+    });
     this.#trouble = { code: 'unavailable', text: `None of ${urls.join(', ')} has answered yet.` };
   }
 
@@ -113,6 +124,7 @@ export class Connection {
     if (this.state === 'closed') return;
     clearInterval(this.#ticker);
     clearTimeout(this.#redial);
+    this.#chooser.onSessionEnded();
     this.#session?.close();
     this.#session = undefined;
     this.#trouble = { code: 'unavailable', text: why };
@@ -132,16 +144,14 @@ export class Connection {
 
   /** Gives up the session, for one that starts from what the process holds now. */
   reconnect(why: string): void {
-    if (this.#session) this.#fail(why);
+    if (!this.#session) return;
+    this.#addresses.turnTo(this.#session.url);
+    this.#fail(why);
   }
 
   /** Hears that a shortcut has answered a probe. The process is then not cut off, so a stalled session has its full time to be replaced. */
   onAnsweredElsewhere(): void {
     if (this.isUp) this.#silentTicks = 0;
-  }
-
-  get #failedPasses(): number {
-    return Math.floor(this.#failedSessions / this.urls.length);
   }
 
   /** How much longer than on a fast network it takes to be welcomed by another gateway. */
@@ -150,16 +160,46 @@ export class Connection {
   }
 
   #dial(): void {
-    const url = this.urls[this.#nextUrl++ % this.urls.length]!;
+    const url = this.#addresses.next();
+    this.#onlyAsks = this.#addresses.isInOutage && !this.#addresses.isBest(url);
     try {
       this.#session = new Session(url, this.openSocket(url), {
-        hello: () => this.#hello(),
+        hello: () => (this.#onlyAsks ? this.#candidateHello(false) : this.#hello()),
         onMessage: (message) => this.#onMessage(message),
-        onBroken: (why) => this.#fail(why),
+        onBroken: (why) => this.#onBroken(why),
       });
     } catch (failure) {
       this.#abandon({ code: 'unavailable', text: `Gateway ${url} could not be dialled: ${failure}` });
     }
+  }
+
+  #dialCandidate(url: string, listener: SessionListener): Session | undefined {
+    try {
+      return new Session(url, this.openSocket(url), listener);
+    } catch {
+      return undefined;
+    }
+  }
+
+  #candidateHello(namesShares: boolean): Uint8Array {
+    const held = this.listener.heldShares();
+    const isShortcut = namesShares && held.shares.length > 0 && held.shares.length <= MAX_NAMED_SHARES;
+    const named = isShortcut ? held : { view: 0, shares: [] };
+    return encode({ kind: 'hello', isShortcut, cluster: this.#cluster, token: this.tokens.current, ...named });
+  }
+
+  /** A candidate has answered, so the process is not cut off, and gets its full time to start the next session. */
+  #switchTo(url: string, why: string): void {
+    this.#silentTicks = 0;
+    this.#addresses.turnTo(url);
+    this.#abandon({ code: 'unavailable', text: `Left gateway ${this.#session?.url}, as ${why}.` }, 0);
+  }
+
+  #onBroken(why: string): void {
+    const { url, ageTicks } = this.#session!;
+    // It may be only the link, and that gateway has the shares.
+    if (ageTicks >= SETTLED_TICKS && this.#addresses.isBest(url)) this.#addresses.turnTo(url);
+    this.#fail(why);
   }
 
   #hello(): Uint8Array {
@@ -171,17 +211,19 @@ export class Connection {
     this.#silentTicks++;
     this.tokens.refreshIfDue();
     // The back-off was earned by an outage that may be long over.
-    if (this.#waking.tickAndWasPaused()) this.#failedSessions = 0;
+    if (this.#waking.tickAndWasPaused()) this.#addresses.forgetFailures();
     const session = this.#session;
     // Before the first welcome nothing is known of the distance, so patience has to grow.
     const patienceTicks =
-      Math.min(DEAD_LINK_TICKS + this.#failedPasses, MAX_DEAD_LINK_TICKS) + (session?.isWelcomed ? 0 : this.#dialTicks);
+      Math.min(DEAD_LINK_TICKS + this.#addresses.failedPasses, MAX_DEAD_LINK_TICKS) +
+      (session?.isWelcomed ? 0 : this.#dialTicks);
     if (session && ++session.silentTicks >= patienceTicks) {
       this.#fail('it does not answer');
     } else if (session?.isWelcomed) {
       session.ageTicks++;
       this.#probe();
-      this.#moveIfDegraded();
+      session.unheardTicks++;
+      this.#chooser.tick(session);
     }
     this.#updateState();
     this.listener.onTick();
@@ -196,32 +238,35 @@ export class Connection {
     this.send({ kind: 'probe', number: this.probes.next() });
   }
 
-  /** The gateway may be the one that is cut off. If it is the group, moving is useless, so it gets rarer. */
-  #moveIfDegraded(): void {
-    if (this.#unavailable.size === 0 || this.urls.length === 1) return;
-    if (++this.#degradedTicks < this.#moveAfterTicks) return;
-    this.#moveAfterTicks = Math.min((1.5 + Math.random()) * this.#moveAfterTicks, MAX_MOVE_TICKS);
-    this.#fail('it cannot reach some of the open shares');
-  }
-
   #onMessage(message: ToProcess): void {
     const session = this.#session!;
     if (message.kind === 'goodbye') return this.#onGoodbye(message);
     if (!session.isWelcomed && message.kind !== 'welcome') return this.#fail('a session starts with a welcome');
+    if (this.#onlyAsks) {
+      this.#addresses.onOutageOver();
+      return this.#abandon(this.#trouble, 0);
+    }
+    this.#chooser.onHeard();
     if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
     if (message.kind === 'welcome') {
       if (this.#cluster !== 0n && this.#cluster !== message.cluster) {
         return this.close(`Gateway ${session.url} belongs to another cluster.`);
       }
       this.#cluster = message.cluster;
-      this.#degradedTicks = 0;
+      this.#addresses.onWelcomed();
       session.isWelcomed = true;
+      if (this.urls.length > 1) this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
+    } else if (message.kind === 'closing') {
+      this.#chooser.onNotice(session);
+    } else if (message.kind === 'referral') {
+      this.#chooser.onReferral(message.gateways);
+    } else if (message.kind === 'fallbacks') {
+      this.#addresses.rank(message.gateways, session.url);
     } else if (message.kind === 'pulse') {
       this.probes.onAnswered(message.probe);
       this.#unavailable = new Set(message.unavailable);
     } else if (message.kind === 'frameEnd' && session.ageTicks >= SETTLED_TICKS && this.#unavailable.size === 0) {
-      this.#failedSessions = this.#degradedTicks = 0;
-      this.#moveAfterTicks = FIRST_MOVE_TICKS;
+      this.#addresses.forgetFailures();
     }
     // Browsers slow the timers of a hidden page, but still deliver its messages.
     if (message.kind === 'welcome' || this.probes.msSinceLatest > 2 * TICK_MS) this.#probe();
@@ -234,6 +279,7 @@ export class Connection {
     const told = { ...problem, text: `Gateway ${this.#session?.url} says: ${problem.text}` };
     if (problem.code === 'wrongCluster') return this.close(told.text);
     if (refusalFor(problem).reason === 'denied') this.tokens.onRejected();
+    this.#addresses.onRefused();
     this.#abandon(told);
     this.listener.onMessage({ kind: 'goodbye', problem: told });
   }
@@ -242,14 +288,13 @@ export class Connection {
     this.#abandon({ code: 'unavailable', text: `Gateway ${this.#session?.url} failed: ${why}.` });
   }
 
-  #abandon(problem: Problem): void {
+  #abandon(problem: Problem, pauseMs = this.#addresses.failAndDrawMs()): void {
     if (this.state === 'closed') return;
+    this.#chooser.onSessionEnded();
     this.#session?.close();
     this.#session = undefined;
     this.#trouble = problem;
-    const spreadMs = Math.min(FIRST_REDIAL_MS * 2 ** this.#failedPasses, MAX_REDIAL_MS);
-    this.#failedSessions++;
-    this.#redial = setTimeout(() => this.#dial(), Math.random() * spreadMs);
+    this.#redial = setTimeout(() => this.#dial(), pauseMs);
     this.listener.onSessionLost();
   }
 

@@ -17,6 +17,8 @@ export interface SessionListener {
 export class Session {
   isWelcomed = false;
   silentTicks = 0;
+  /** Since any packet came, which need not be a sign of life. */
+  unheardTicks = 0;
   ageTicks = 0;
 
   #outbox = new Writer();
@@ -71,6 +73,7 @@ export class Session {
   }
 
   #onPacket(packet: Uint8Array): void {
+    this.unheardTicks = 0;
     this.#bytesRead += packet.length;
     try {
       for (const message of decodePacket(packet)) {

@@ -1,0 +1,196 @@
+import { encode, type ToGateway } from '../wire/to-gateway.js';
+import type { ToProcess } from '../wire/to-process.js';
+import type { Addresses } from './addresses.js';
+import type { Session, SessionListener } from './session.js';
+
+// A tick is a quarter of a second. The numbers are those of the Java client.
+const SUSPECT_TICKS = 3;
+const CANDIDATES_AT_ONCE = 3;
+const CANDIDATE_SILENT_TICKS = 12;
+const PREPARE_TICKS = 40;
+const FIRST_HOP_TICKS = 8;
+const LONGEST_HOP_TICKS = 120;
+const HOP_GROWTH = 3;
+const REFERRAL_REST_TICKS = 240;
+const FREE_REFERRALS = 3;
+
+const REASONS = {
+  silence: 'it does not answer, and another does',
+  sharesOutOfReach: 'it cannot reach some of the open shares',
+  notice: 'it is about to stop',
+  referral: 'another suits this process better',
+};
+
+type Reason = keyof typeof REASONS;
+
+/** The connection, as its route chooser sees it. */
+export interface Traveller {
+  /** Returns nothing if the address cannot even be dialled. */
+  dial(url: string, listener: SessionListener): Session | undefined;
+  /** Returns a hello that starts no frames. If it names the shares, the gateway gets ready for them. */
+  candidateHello(namesShares: boolean): Uint8Array;
+  holdsNothing(): boolean;
+  unavailableShares(): number;
+  /** How much longer than on a fast network it takes to be welcomed. */
+  dialTicks(): number;
+  send(message: ToGateway): void;
+  switchTo(url: string, why: string): void;
+}
+
+interface Search {
+  readonly reason: Reason;
+  readonly unasked: string[];
+  readonly candidates: Set<Session>;
+  ticks: number;
+  probes: number;
+  betterPulses: number;
+}
+
+/**
+ * Decides when a process leaves a gateway with which it still has a session. Whatever the reason, it does the same: it starts a
+ * candidate session at another gateway, and switches once that has shown that it would do better. Until then the present session goes on.
+ */
+export class RouteChooser {
+  readonly #searches = new Map<Reason, Search>();
+  #ticks = 0;
+  #trustsUntilTick = 0;
+  #declinesUntilTick = 0;
+  #freeReferrals = 0;
+  #hopTicks = FIRST_HOP_TICKS;
+  #ticksToHop = 0;
+  #healthyTicks = 0;
+
+  constructor(
+    private readonly addresses: Addresses,
+    private readonly traveller: Traveller,
+  ) {}
+
+  onHeard(): void {
+    this.#end('silence');
+  }
+
+  onNotice(present: Session): void {
+    this.#end('referral');
+    this.#begin('notice', this.addresses.allBut(present.url));
+  }
+
+  onReferral(hosts: readonly string[]): void {
+    this.#begin('referral', this.#ticks >= this.#declinesUntilTick ? this.addresses.given(hosts) : []);
+  }
+
+  onSessionEnded(): void {
+    this.#ticksToHop = 0;
+    for (const reason of [...this.#searches.keys()]) this.#end(reason);
+  }
+
+  /** Counts a tick of a session that has been welcomed. */
+  tick(present: Session): void {
+    this.#ticks++;
+    for (const search of [...this.#searches.values()]) this.#tickSearch(search);
+    const others = this.addresses.allBut(present.url);
+    if (others.length === 0) return;
+    if (
+      present.unheardTicks >= SUSPECT_TICKS + this.traveller.dialTicks() / 2 &&
+      this.#ticks >= this.#trustsUntilTick
+    ) {
+      // Candidates must not add much to an overload.
+      this.#trustsUntilTick = this.#ticks + PREPARE_TICKS;
+      this.#begin('silence', others.slice(0, CANDIDATES_AT_ONCE));
+    }
+    if (this.traveller.unavailableShares() > 0) return this.#onShareOutOfReach(others[0]!);
+    this.#end('sharesOutOfReach');
+    this.#ticksToHop = 0;
+    if (++this.#healthyTicks >= LONGEST_HOP_TICKS) this.#hopTicks = FIRST_HOP_TICKS;
+  }
+
+  /** If a group is down or overloaded, all its processes get here together. So they ask at random times, and ever more rarely. */
+  #onShareOutOfReach(url: string): void {
+    this.#healthyTicks = 0;
+    this.#ticksToHop ||= Math.floor((1 + Math.random()) * this.#hopTicks);
+    if (--this.#ticksToHop > 0) return;
+    this.#hopTicks = Math.min(HOP_GROWTH * this.#hopTicks, LONGEST_HOP_TICKS);
+    // The next time, another is asked.
+    this.addresses.turnTo(url);
+    this.#begin('sharesOutOfReach', [this.addresses.next()]);
+  }
+
+  #begin(reason: Reason, unasked: string[]): void {
+    this.#end(reason);
+    const search = { reason, unasked, candidates: new Set<Session>(), ticks: 0, probes: 0, betterPulses: 0 };
+    this.#searches.set(reason, search);
+    this.#askNext(search);
+  }
+
+  #end(reason: Reason): void {
+    this.#searches.get(reason)?.candidates.forEach((candidate) => candidate.close());
+    this.#searches.delete(reason);
+  }
+
+  #askNext(search: Search): void {
+    const url = search.unasked.shift();
+    if (url === undefined) return search.candidates.size === 0 ? this.#giveUp(search) : undefined;
+    const candidate: Session | undefined = this.traveller.dial(url, {
+      hello: () => this.traveller.candidateHello(search.reason !== 'silence'),
+      onMessage: (message) => this.#onMessage(search, candidate!, message),
+      onBroken: () => this.#drop(search, candidate!),
+    });
+    if (candidate) search.candidates.add(candidate);
+    else this.#askNext(search);
+  }
+
+  #tickSearch(search: Search): void {
+    // A gateway that is stopping sets the limit itself.
+    if (++search.ticks >= PREPARE_TICKS && search.reason !== 'notice') return this.#giveUp(search);
+    for (const candidate of [...search.candidates]) {
+      if (++candidate.silentTicks >= CANDIDATE_SILENT_TICKS + this.traveller.dialTicks()) this.#drop(search, candidate);
+      else if (candidate.isWelcomed) this.#probe(search, candidate);
+    }
+    // The next gateway may be as silent.
+    if (search.reason === 'silence' && search.unasked.length > 0) this.#askNext(search);
+  }
+
+  #onMessage(search: Search, candidate: Session, message: ToProcess): void {
+    candidate.silentTicks = 0;
+    if (message.kind === 'goodbye' || message.kind === 'closing') {
+      this.#drop(search, candidate);
+    } else if (message.kind === 'welcome') {
+      candidate.isWelcomed = true;
+      if (search.reason === 'silence') this.#switchTo(search, candidate);
+      else this.#probe(search, candidate);
+    } else if (message.kind === 'pulse' && this.#isReady(search, message.unavailable.length)) {
+      this.#switchTo(search, candidate);
+    }
+  }
+
+  #isReady(search: Search, unavailable: number): boolean {
+    const atPresent = this.traveller.unavailableShares();
+    if (search.reason !== 'sharesOutOfReach') return unavailable <= atPresent;
+    // When a group comes back, the candidate may only be the first to say so.
+    search.betterPulses = unavailable < atPresent ? search.betterPulses + 1 : 0;
+    return search.betterPulses > 1;
+  }
+
+  #probe(search: Search, candidate: Session): void {
+    candidate.send(encode({ kind: 'probe', number: ++search.probes }));
+  }
+
+  #drop(search: Search, candidate: Session): void {
+    candidate.close();
+    search.candidates.delete(candidate);
+    this.#askNext(search);
+  }
+
+  #switchTo({ reason }: Search, candidate: Session): void {
+    // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
+    if (reason === 'referral' && !(this.traveller.holdsNothing() && ++this.#freeReferrals <= FREE_REFERRALS)) {
+      this.#declinesUntilTick = this.#ticks + REFERRAL_REST_TICKS;
+    }
+    this.traveller.switchTo(candidate.url, REASONS[reason]);
+  }
+
+  #giveUp({ reason }: Search): void {
+    this.#end(reason);
+    if (reason === 'notice') this.traveller.send({ kind: 'leave' });
+    if (reason === 'referral') this.traveller.send({ kind: 'stay' });
+  }
+}

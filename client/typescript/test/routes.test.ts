@@ -1,0 +1,135 @@
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { Connection } from '../src/connection/connection.js';
+import { type Socket, urlOf } from '../src/connection/socket.js';
+import type { Tokens } from '../src/connection/tokens.js';
+import { Writer } from '../src/kernel/writer.js';
+
+const HOSTS = ['a:1', 'b:1', 'c:1', 'd:1', 'e:1', 'f:1'];
+const [HELLO, SHORTCUT_HELLO, LEAVE, STAY] = [1, 13, 16, 17];
+const [CLOSING, REFERRAL, FALLBACKS] = [18, 19, 30];
+const TRY_ELSEWHERE = 9;
+
+interface Link {
+  host: string;
+  isOpen: boolean;
+  packets: Uint8Array[];
+  say(message: Writer): void;
+}
+
+/** Gateways that welcome, and answer each later packet with a pulse, for a process that holds share 1. */
+async function start(hosts = HOSTS) {
+  vi.useFakeTimers();
+  const links: Link[] = [];
+  const [frozen, refusing, lacking] = [new Set<string>(), new Set<string>(), new Set<string>()];
+  const openSocket = (url: string): Socket => {
+    const listeners = new Map<string, (event: { data: unknown }) => void>();
+    const link: Link = {
+      host: new URL(url).host,
+      isOpen: true,
+      packets: [],
+      say: (message) => void setTimeout(() => listeners.get('message')!({ data: message.finish().buffer }), 1),
+    };
+    links.push(link);
+    setTimeout(() => listeners.get('open')!({ data: undefined }), 1);
+    const send = (packet: Uint8Array) => {
+      link.packets.push(packet);
+      if (frozen.has(link.host)) return;
+      const unavailable = lacking.has(link.host) ? [1] : [];
+      if (refusing.has(link.host)) link.say(new Writer().byte(2).byte(TRY_ELSEWHERE).string('cut off'));
+      else if (link.packets.length === 1) link.say(new Writer().byte(1).i64(42n).varint(0).varint(50).varint(0));
+      else
+        link.say(
+          new Writer()
+            .byte(13)
+            .varint(0)
+            .varint(50)
+            .list(unavailable, (out, share) => out.varint(share)),
+        );
+    };
+    const addEventListener = (type: string, listener: unknown) => void listeners.set(type, listener as never);
+    return { binaryType: '', addEventListener, send, close: () => void (link.isOpen = false) };
+  };
+  const held = () => ({ view: 100, shares: [1] });
+  const tokens = { current: '', refreshIfDue() {}, onRejected() {} } as unknown as Tokens;
+  const listener = { holdings: held, heldShares: held, onMessage() {}, onSessionLost() {}, onTick() {} };
+  const connection = new Connection(hosts.map(urlOf), openSocket, tokens, listener);
+  onTestFinished(() => {
+    connection.close('done');
+    vi.useRealTimers();
+  });
+  connection.start();
+  await pass(2000);
+  const first = links[0]!;
+  const others = hosts.filter((host) => host !== first.host);
+  const present = () => links.findLast((link) => link.isOpen && link.packets[0]?.[0] === HELLO)?.host;
+  return { connection, links, first, others, present, frozen, refusing, lacking };
+}
+
+const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
+const naming = (kind: number, hosts: string[]) => new Writer().byte(kind).list(hosts, (out, host) => out.string(host));
+const hasSent = (link: Link, kind: number) => link.packets.some((packet) => packet[0] === kind);
+
+test('a referred process moves only once the next gateway has its shares, and then rests', async () => {
+  const { links, first, others, present, lacking } = await start();
+  lacking.add(others[2]!);
+  first.say(naming(REFERRAL, [others[2]!]));
+  await pass(3000);
+  expect(links[1]!.packets[0]![0]).toBe(SHORTCUT_HELLO);
+  expect(present()).toBe(first.host);
+
+  lacking.clear();
+  await pass(500);
+  expect(present()).toBe(others[2]);
+
+  links.at(-1)!.say(naming(REFERRAL, [first.host]));
+  await pass(100);
+  expect(hasSent(links.at(-1)!, STAY)).toBe(true);
+});
+
+test('a process with one address stays when referred, and leaves on notice', async () => {
+  const { links, first } = await start(['proxy:1']);
+  first.say(naming(REFERRAL, ['a:1']));
+  await pass(10);
+  first.say(new Writer().byte(CLOSING));
+  await pass(10);
+  expect([hasSent(first, STAY), hasSent(first, LEAVE), links.length]).toEqual([true, true, 1]);
+});
+
+test('on notice, the process goes to the first of its fallbacks that answers', async () => {
+  const { first, others, present, refusing } = await start();
+  first.say(naming(FALLBACKS, [first.host, ...others.toReversed()]));
+  refusing.add(others[4]!);
+  first.say(new Writer().byte(CLOSING));
+  await pass(100);
+  expect(present()).toBe(others[3]);
+  expect(hasSent(first, LEAVE)).toBe(false);
+});
+
+test('a frozen gateway is left within a second', async () => {
+  const { connection, first, present, frozen } = await start();
+  frozen.add(first.host);
+  await pass(1000);
+  expect(present()).not.toBe(first.host);
+  expect(connection.state).toBe('connected');
+});
+
+test('a share that no gateway reaches moves nobody', async () => {
+  const { links, first, present, lacking } = await start();
+  HOSTS.forEach((host) => lacking.add(host));
+  await pass(5000);
+  expect([present(), links.length]).toEqual([first.host, 2]);
+
+  lacking.delete(links[1]!.host);
+  await pass(1000);
+  expect(present()).toBe(links[1]!.host);
+});
+
+test('after an outage the process is back at the gateway that has its shares', async () => {
+  const { first, others, present, refusing } = await start();
+  first.say(naming(FALLBACKS, [first.host, ...others]));
+  HOSTS.forEach((host) => refusing.add(host));
+  await pass(5000);
+  refusing.clear();
+  await pass(2000);
+  expect(present()).toBe(first.host);
+});
