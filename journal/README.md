@@ -38,6 +38,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [slow-spells](slow-spells.md) | How is a cluster that is slow for a moment told from one that is overloaded? |
 | [piles-of-unknowns](piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? |
 | [handing-over](handing-over.md) | Why did a planned restart stall commits for as long as a crash? |
+| [gateway-affinity](gateway-affinity.md) | Which gateway should serve a process? |
 | [even-gateways](even-gateways.md) | How do processes get back to a gateway that was restarted? |
 | [twins](twins.md) | How is a second server with one id told from a restart? |
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |

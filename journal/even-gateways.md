@@ -1,5 +1,7 @@
 # How do processes get back to a gateway that was restarted?
 
+The rule below has been [replaced](gateway-affinity.md). Its reasons for coming to rest still hold.
+
 ## The problem
 
 A process left a gateway only when that failed or stopped. After a rolling restart of three real servers under load, they had 59, 37 and no sessions, and would have kept them.
