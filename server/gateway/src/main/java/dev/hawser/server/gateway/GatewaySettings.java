@@ -69,7 +69,11 @@ public record GatewaySettings(
     }
 
     public GatewaySettings withSteady(long micros) {
-        return with(draft -> draft.affinity = affinity.withSteady(micros));
+        return withAffinity(affinity.withSteady(micros));
+    }
+
+    public GatewaySettings withAffinity(AffinitySettings settings) {
+        return with(draft -> draft.affinity = settings);
     }
 
     public GatewaySettings withLimits(int sessions, int perSession, int perLane) {

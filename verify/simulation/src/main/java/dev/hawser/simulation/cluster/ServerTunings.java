@@ -2,6 +2,7 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.gateway.affinity.AffinitySettings;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.world.Dice;
 
@@ -31,6 +32,8 @@ final class ServerTunings {
         return usual.withLimits((int) dice.scaled(1, 1_000), (int) dice.scaled(1, 10_000), (int) dice.scaled(1, 10_000))
                 .withBeat(dice.scaled(Micros.ofMillis(2), Micros.ofSeconds(10)))
                 .withTail(anyTime(dice), (int) dice.scaled(1, 1 << 24))
+                .withAffinity(new AffinitySettings(
+                        anyTime(dice), dice.between(0, 100) / 100.0, dice.oneOf(0, 1, 1_000), anyTime(dice)))
                 .withTailBudget(dice.scaled(1, 1 << 30))
                 .withRetentions(anyTime(dice), anyTime(dice));
     }
