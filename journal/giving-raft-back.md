@@ -33,12 +33,13 @@ The machines were virtual, with 6 cores each, and their speed drifts. Run one af
 | Our lines in `raft`, `replica` and `message` | 3,349 | 3,808 | 1,024, unfinished |
 | Real consensus in the simulation | yes | yes | no |
 
-The handoffs ran on hosts of different speed, as their floors show, so they cannot rank the first two. The figures for cores are too noisy to show more than that MicroRaft costs no more. We did not get to measure them across machines.
+The handoffs ran on hosts of different speed, as their floors show, so they cannot rank the first two. Two more pairs of runs, side by side on one busy machine with a round trip of 1.5 ms, gave 5.10 and 5.36 ms for the first engine and 5.36 and 4.49 for MicroRaft.
+The figures for cores are too noisy to show more than that MicroRaft costs no more. We did not get to measure them across machines.
 
 | Faults | MicroRaft | SOFAJRaft |
 |---|---|---|
-| The replication tests, and 12,000 storms | pass, with no story changed | cannot run |
-| The simulation, twice 3,000 seeds | one fault of this engine (below), and two elsewhere | cannot run |
+| The replication tests, and 32,000 storms | pass, with no story changed | cannot run |
+| The simulation, three times 3,000 seeds | four failed: one by a fault of this engine (below), one by a client's tuning, and two in which no server had a fault and a throttled upload outlasted the healing | cannot run |
 | Torture with 3 and with 5 replicas, old and empty disks | no violation, twice each | no violation with 3. With 5, a replica did not catch up in 60 s; after a fix of our transport, no violation |
 | Torture with zones and changes of members | no violation | not reached |
 | Audit with 3 and with 5 replicas | all kept, twice each | kept with 3. With 5, the replacement of a server stuck, and we stopped the run without finding the cause |
