@@ -165,7 +165,7 @@ class ArchitectureTest {
 
     /** Origins only asks whether a record is in its tables, and never iterates over them, so no answer depends on a hash. */
     private static boolean isLookUpByIdentity(JavaAccess<?> access) {
-        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.Origins$Identity")
+        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.Origins")
                 && access.getName().equals("identityHashCode");
     }
 
