@@ -30,6 +30,7 @@ export function doubtOn(slot: string, ...otherShares: number[]): Change {
 export class ScriptedGateway {
   /** What the process has sent in the current session. */
   packets: Uint8Array[] = [];
+  bytesSent = 0;
   #listeners = new Map<string, (event: { data: unknown }) => void>();
 
   /** Connects a process that has the empty shares `yard` (1) and `ship` (2) open at time 100. */
@@ -80,6 +81,26 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(6).varint(share).byte(2).bytes(backToBack(changes)));
   }
 
+  /** Sends an entry in fragments, with a pause after each. */
+  async entrySlowly(share: number, time: number, fragments: number, gapMs: number, change: Change): Promise<void> {
+    const entry = writeId(new Writer().varint(time), SOME_ID)
+      .bytes(backToBack([change]))
+      .finish();
+    for (let i = 0; i < fragments; i++) {
+      await this.#say(new Writer().byte(27).bytes(entry.subarray(i, i + 1)));
+      await vi.advanceTimersByTimeAsync(gapMs);
+    }
+    await this.#say(new Writer().byte(6).varint(share).byte(0).bytes(entry.subarray(fragments)));
+  }
+
+  opened(request: number, share: number): Promise<void> {
+    return this.#say(new Writer().byte(4).varint(request).varint(1).varint(share));
+  }
+
+  askReceipt(): Promise<void> {
+    return this.#say(new Writer().byte(26));
+  }
+
   endFrame(view: number, probe = 0): Promise<void> {
     return this.#say(new Writer().byte(7).varint(view).varint(probe));
   }
@@ -126,6 +147,7 @@ export class ScriptedGateway {
   }
 
   async #say(message: Writer): Promise<void> {
+    this.bytesSent += message.size;
     this.#listeners.get('message')!({ data: message.finish().buffer });
     await vi.advanceTimersByTimeAsync(0);
   }

@@ -1,5 +1,6 @@
 package dev.hawser.client.connection;
 
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.Micros;
 
 /**
@@ -36,9 +37,9 @@ public record ConnectionTuning(
         int settledTicks) {
 
     public static final ConnectionTuning DEFAULT = new ConnectionTuning(
-            /* tickMicros= */ Micros.ofMillis(250),
-            /* suspectMicros= */ Micros.ofMillis(500),
-            /* deadTicks= */ 6,
+            /* tickMicros= */ Silence.SHIPPED.probeMicros(),
+            /* suspectMicros= */ 2 * Silence.SHIPPED.probeMicros(),
+            /* deadTicks= */ (int) (Silence.SHIPPED.deadLinkMicros() / Silence.SHIPPED.probeMicros()),
             /* roundTripsToDial= */ 5,
             /* candidatesAtOnce= */ 3,
             /* prepareTicks= */ 40,

@@ -1,5 +1,9 @@
 package dev.hawser.server.gateway;
 
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.keys.Key;
+import java.util.stream.IntStream;
+import java.util.SplittableRandom;
 import static dev.hawser.kernel.wire.Section.Kind.ENTRIES;
 import static dev.hawser.kernel.wire.Section.Kind.FRESH_COPY;
 import static dev.hawser.kernel.wire.Section.Kind.NET_CHANGE;
@@ -48,6 +52,41 @@ class FallingBehindTest {
         assertThat(slow.sections).containsExactly(NET_CHANGE);
         assertThat(slow.bytesReceived - before).isLessThan(200);
         assertThat(slow.counters(yard)).isEqualTo(Map.of("kept", 1L, "large", 0L, "n", 1_000L));
+    }
+
+    @Test
+    void copiesAndNetChangesWithTheTailFoldedInHaveTheEffectOfTheEntries() {
+        var random = new SplittableRandom(1);
+        ScriptedProcess watcher = scene.process(yard);
+        ScriptedProcess slow = scene.process(yard);
+        for (int round = 0; round < 40; round++) {
+            slow.congest();
+            slow.sections.clear();
+            // The first changes reach the base, and the rest stay in the tail.
+            IntStream.range(0, 10).forEach(i -> scene.first.commit(yard, anyChange(random)));
+            scene.runMillis(6_000);
+            IntStream.range(0, 50).forEach(i -> scene.first.commit(yard, anyChange(random)));
+            slow.drain();
+            ScriptedProcess newcomer = scene.process(yard);
+            scene.runMillis(50);
+
+            assertThat(slow.sections).doesNotContain(ENTRIES);
+            assertThat(slow.objects(yard)).isEqualTo(watcher.objects(yard));
+            assertThat(newcomer.objects(yard)).isEqualTo(watcher.objects(yard));
+            newcomer.disconnect();
+        }
+        assertThat(watcher.sections).containsOnly(ENTRIES);
+    }
+
+    private static Change anyChange(SplittableRandom random) {
+        String key = "k" + random.nextInt(16);
+        return switch (random.nextInt(10)) {
+            case 0 -> set(key, random.nextInt(100));
+            case 1 -> delete(key);
+            case 2, 3 -> add(key, random.nextInt(100));
+            // An empty value removes the field.
+            default -> new Change.Patch(Key.of(key), Fields.of("f" + random.nextInt(3), new byte[random.nextInt(3)]));
+        };
     }
 
     @Test

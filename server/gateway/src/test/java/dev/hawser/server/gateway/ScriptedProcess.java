@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway;
 
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -150,6 +151,13 @@ final class ScriptedProcess extends LocalProcess {
 
     boolean holds(ShareEntry share) {
         return copies.containsKey(share.id());
+    }
+
+    /** Returns its copy of a share, with the objects in hexadecimal. */
+    Map<Key, String> objects(ShareEntry share) {
+        Map<Key, String> objects = new TreeMap<>();
+        Objects.requireNonNull(copies.get(share.id())).forEach((key, object) -> objects.put(key, HexFormat.of().formatHex(object)));
+        return objects;
     }
 
     /** Returns its copy of a share of counters. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
 import dev.hawser.server.admin.ClusterStatus.HotObject;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
@@ -25,6 +26,8 @@ import java.util.function.ToLongFunction;
 final class StatusDigest {
     private static final int LISTED = 10;
     private static final int LISTED_DOUBTS = 100;
+    /** The alert for a slow subscriber has the same limit. */
+    private static final long FAR_BEHIND_MICROS = Micros.ofSeconds(10);
 
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
@@ -100,6 +103,18 @@ final class StatusDigest {
                 problems.add(("server %d is far behind in groups %s. Restart no other server until it has caught up. If"
                                 + " it does not, check its disk, its network and its load")
                         .formatted(server.id(), behind));
+            }
+        }
+        for (SlowSubscriber slow : slowest()) {
+            GatewayReport.Subscriber subscriber = slow.subscriber();
+            if (subscriber.lagMicros() > FAR_BEHIND_MICROS) {
+                problems.add(("subscriber '%s' (session %d at gateway %d) is %d s behind. Nobody else waits for it. Check"
+                                + " its link and its load, or have it open fewer shares")
+                        .formatted(
+                                subscriber.identity(),
+                                subscriber.session(),
+                                slow.gateway(),
+                                subscriber.lagMicros() / Micros.ofSeconds(1)));
             }
         }
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {

@@ -1,5 +1,12 @@
 package dev.hawser.simulation.scenarios;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.ClusterStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -169,6 +176,81 @@ class SlowLinkTest {
         story.cluster.links().blackHole(cab.name(), Direction.OUTWARDS);
         story.passMillis(1_750);
         assertThat(welcomesToCab).isPositive();
+    }
+
+    @Test
+    void statusNamesAProcessThatIsFarBehindForAsLongAsItIs() {
+        story.await(cab.open(List.of(yard)));
+        slowDownAndReconnect();
+        run(office, tx -> items(office).put(tx, 0, text(600 * KILOBYTE)));
+
+        story.passMillis(5_000);
+        assertThat(status().problems()).isEmpty();
+        story.passMillis(7_000);
+        assertThat(status().problems()).singleElement().asString().containsPattern("subscriber .* is 1. s behind");
+        story.passMillis(10_000);
+        assertThat(status().problems()).isEmpty();
+    }
+
+    /** The simulated links take a megabyte each before they push back, as a kernel would. */
+    @Test
+    void throttledAndPausedProcessesPileNothingUpAndDelayNobody() {
+        keepRewriting(500, 4);
+        story.passMillis(12_000);
+        long calmMillis = slowestOfTheOfficesCommitsMillis(15_000);
+        long calmTailBytes = gatewayReport().tailBytes();
+
+        List<SimulatedClient> troubled = IntStream.range(0, 12).mapToObj(number -> story.connect(yard)).toList();
+        Map<String, Long> bytesByHost = new HashMap<>();
+        story.cluster.links().setTap((from, to, fromProcess, packet) -> bytesByHost.merge(to, (long) packet.length, Long::sum));
+        troubled.subList(0, 10).forEach(client -> story.cluster.links().throttle(client.name(), BYTES_PER_MILLI * 1_000));
+        troubled.subList(10, 12).forEach(client -> client.process().pause(Micros.ofSeconds(60)));
+
+        assertThat(slowestOfTheOfficesCommitsMillis(45_000)).isLessThanOrEqualTo(calmMillis + 5);
+        assertThat(gatewayReport().tailBytes()).isLessThan(calmTailBytes * 11 / 10);
+        for (SimulatedClient client : troubled) {
+            long carriedBytes = troubled.indexOf(client) < 10 ? 45_000L * BYTES_PER_MILLI : 0;
+            assertThat(bytesByHost.get(client.name()) - carriedBytes).isBetween(-200L * KILOBYTE, 400L * KILOBYTE);
+        }
+        assertThat(gatewayReport().totals().sessionsDropped()).isEqualTo(2);
+    }
+
+    @Test
+    void aDistantProcessIsRefusedNothingWhenItsGatewayFallsSilent() {
+        var port = new Scenario(Shape.plain(3, 3, 2).withGatewaysOnStores());
+        SimulatedClient ship = port.connect();
+        port.cluster.links().lengthen(ship.name(), Micros.ofMillis(ROUND_TRIP_MILLIS / 2));
+        port.cluster.links().throttle(ship.name(), BYTES_PER_MILLI * 1_000);
+        port.passMillis(2_000);
+        String gateway = port.cluster.links().peerOf(ship.name()).orElseThrow();
+        port.cluster.network().partition(ship.name()::equals, gateway::equals);
+
+        List<CompletableFuture<? extends Outcome<?>>> outcomes = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            outcomes.add(ship.hawser()
+                    .runAsync(TransactionOptions.DEFAULT, tx -> ship.share(yard).counter("lifts").add(tx, 1)));
+            port.passMillis(50);
+        }
+        assertThat(outcomes).allMatch(outcome -> port.await(outcome) instanceof Outcome.Committed);
+    }
+
+    private long slowestOfTheOfficesCommitsMillis(long duringMillis) {
+        long slowest = 0;
+        for (long passed = 0; passed < duringMillis; passed += 100) {
+            long millis = millisUntil(
+                    office.hawser().runAsync(TransactionOptions.DEFAULT, tx -> items(office).put(tx, -1, "timed")));
+            slowest = Math.max(slowest, millis);
+            story.passMillis(100 - millis);
+        }
+        return slowest;
+    }
+
+    private ClusterStatus status() {
+        return Json.read(story.await(office.hawser().adminAsync("status", "{}")), ClusterStatus.class);
+    }
+
+    private GatewayReport gatewayReport() {
+        return Objects.requireNonNull(story.await(story.gateway().report()).gateway());
     }
 
     private Runnable slowDown() {

@@ -39,6 +39,7 @@ public final class FrameStream {
     private final FrameWriter writer;
 
     private final boolean watches;
+    private final long startTime;
     private final Timer beat;
 
     /** Where the next frame starts: at the last that was written in full, or at what the process has from elsewhere. */
@@ -73,6 +74,7 @@ public final class FrameStream {
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
         shares.forEach(open::add);
         this.watches = watches;
+        this.startTime = routes.clock().now();
         this.beat = watches ? pacer.onBeat(this::onBeat) : Timer.NONE;
     }
 
@@ -148,8 +150,9 @@ public final class FrameStream {
                 .toList();
     }
 
+    /** A new process has the view 0 until its first copy has arrived, so the lag counts from no earlier than the session's start. */
     public long lagMicros() {
-        return open.size() == 0 || !watches ? 0 : Math.max(0, open.closed() - view);
+        return open.size() == 0 || !watches ? 0 : Math.max(0, open.closed() - Math.max(view, startTime));
     }
 
     /** See {@link dev.hawser.server.gateway.lane.Caller#confirm}. */

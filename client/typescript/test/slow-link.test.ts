@@ -1,0 +1,42 @@
+import { expect, test, vi } from 'vitest';
+import { encode } from '../src/wire/to-gateway.js';
+import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+
+test('a receipt is given at once, for all that has been read', async () => {
+  const { gateway } = await ScriptedGateway.start();
+  await gateway.askReceipt();
+  expect(gateway.packets.at(-1)).toEqual(encode({ kind: 'receipt', bytes: gateway.bytesSent }));
+});
+
+test('a download that outlasts the deadline is no silence, and fails no open', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const session = gateway.packets;
+  const opening = hawser.open('crane');
+  await gateway.opened(2, 3);
+  await gateway.entrySlowly(3, 150, 60, 400, putSlot('a', 'x'.repeat(100)));
+  await gateway.endFrame(200);
+
+  expect((await opening).map<string>('slots').get(hawser.snapshot(), 'a')).toBe('x'.repeat(100));
+  expect(gateway.packets).toBe(session);
+});
+
+test('a link that carries only frames is given up', async () => {
+  const { gateway } = await ScriptedGateway.start();
+  const session = gateway.packets;
+  for (let time = 101; time <= 117 && gateway.packets === session; time++) {
+    await gateway.endFrame(time);
+    await vi.advanceTimersByTimeAsync(100);
+  }
+  expect(gateway.packets).not.toBe(session);
+});
+
+test('a commit is told as soon as it is durable, before the view has it', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const [id, onDurable] = [hawser.newTransactionId(), vi.fn()];
+  const outcome = hawser.tryTransact((tx) => yard.put(tx, 'a', 'lifted'), { id, onDurable });
+  await gateway.commit(id, 150);
+  expect(onDurable).toHaveBeenCalledWith(150);
+
+  await gateway.endFrame(150);
+  expect(await outcome).toMatchObject({ status: 'committed', visible: true });
+});
