@@ -81,3 +81,5 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [large-commits](large-commits.md) | Why does a commit of 5 MB hold up other writers? |
 | [deleting-in-the-client](deleting-in-the-client.md) | What was deleted from the client's transactions, and who owns a call's state? |
 | [admission](admission.md) | Can one limit and one rule replace five classes for overload? |
+| [slow-links](slow-links.md) | How does a process on 256 kbit/s open a share, keep advancing, and hear its verdicts? |
+| [silence](silence.md) | Can one table and one timeline replace seven judges of silence? |
