@@ -48,8 +48,18 @@ which is about eight times what the link carries.
 | Verdict of a commit meanwhile, median and worst of 60 | 0.3 s | 513 and 568 ms | 513 and 563 ms |
 | Connections | | 1 | 1 |
 
-BEFORE
+`SlowLinkTest` tells twelve such stories in the simulation, of which ten fail on the code before. There, a share of 200 KB took 2.41 MB to open, and now takes under 220 KB. A process that could not keep up stood still for the whole minute,
+and a verdict behind a download did not come within ten seconds.
 
-BENCH
+**Pileup.** With ten throttled and two paused processes in the simulation, a healthy process's slowest commit stays within 5 ms of the calm one, and the gateway's tails within 10%. We also ran `peak --scale 0.03` for a minute, twice
+with and twice without `pause-consoles`, on a machine with a load of 60 to 110 on 32 cores:
+
+| | Without | With | With | Without |
+|---|---|---|---|---|
+| Servers' live memory at the end, MiB | 670 | 644 | 631 | 665 |
+| Worst class's p99, ms | 27 | 42 | 59 | 45 |
+| The bare floor's p99 in the same run, ms | 5.8 | 9.8 | 25.5 | 11.5 |
+
+Memory holds, and paused views were current 0.3 to 0.4 s after waking. Both runs with the fault had the worse p99 of their pair, but so had their floor, which the fault cannot touch. These runs therefore say nothing about the p99.
 
 **Not done.** A download that is interrupted starts again. Each open folds the tail for itself, so a herd of opens of one busy share repeats that work.

@@ -146,11 +146,21 @@ final class LinkEnd implements Link {
         LinkEnd to = peer;
         if (!pumping && next != null && to != null) {
             pumping = true;
-            long transferMicros = links.transferMicros(process.host(), to.process.host(), next.size());
-            for (long micros = RETRY_MICROS; micros < transferMicros; micros += RETRY_MICROS) {
-                timeline.after(micros, () -> showBytes(to));
-            }
-            timeline.after(Math.max(transferMicros, next.dueMicros() - timeline.nowMicros()), () -> pump(to));
+            transfer(next, next.size(), to);
+        }
+    }
+
+    /** A long message goes in steps, so that the rest of it is fast once the throttle has been lifted. */
+    private void transfer(Packet packet, int bytesLeft, LinkEnd to) {
+        long micros = links.transferMicros(process.host(), to.process.host(), bytesLeft);
+        int stepBytes = micros == 0 ? 0 : (int) Math.max(1, bytesLeft * RETRY_MICROS / micros);
+        if (micros > RETRY_MICROS) {
+            timeline.after(micros * stepBytes / bytesLeft, () -> {
+                showBytes(to);
+                transfer(packet, bytesLeft - stepBytes, to);
+            });
+        } else {
+            timeline.after(Math.max(micros, packet.dueMicros() - timeline.nowMicros()), () -> pump(to));
         }
     }
 
