@@ -40,3 +40,18 @@ test('a commit is told as soon as it is durable, before the view has it', async 
   await gateway.endFrame(150);
   expect(await outcome).toMatchObject({ status: 'committed', visible: true });
 });
+
+test.each([
+  { roundTripMs: 0, isConnectedAfterMs: 1400, isDisconnectedAfterMs: 1800 },
+  { roundTripMs: 300, isConnectedAfterMs: 2800, isDisconnectedAfterMs: 3400 },
+])('with a round trip of $roundTripMs ms, commits are refused only once dialling has had its time', async (times) => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  // The first probe followed the welcome.
+  await vi.advanceTimersByTimeAsync(times.roundTripMs);
+  await gateway.pulseFor(1);
+
+  await vi.advanceTimersByTimeAsync(times.isConnectedAfterMs);
+  expect(hawser.state).toBe('connected');
+  await vi.advanceTimersByTimeAsync(times.isDisconnectedAfterMs - times.isConnectedAfterMs);
+  expect(hawser.state).toBe('disconnected');
+});

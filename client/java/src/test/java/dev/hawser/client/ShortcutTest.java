@@ -180,6 +180,24 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void afterSuchACatchUpOnlyTheMainSessionMovesTheViewForAWhile() {
+        aCatchUpThatStartsBelowTheViewEndsTheMainSession();
+
+        gateway.send(bothSharesThrough(110));
+        assertThat(client.snapshot().time()).isEqualTo(102);
+
+        long later = 102 + 30_000_000;
+        gateway.send(end(later), bothSharesThrough(later + 10));
+        assertThat(client.snapshot().time()).isEqualTo(later + 10);
+    }
+
+    private static ToProcess bothSharesThrough(long time) {
+        Slice none = Slice.of(new byte[0]);
+        return new ToProcess.Excerpt(
+                List.of(new ToProcess.Excerpt.Run(YARD, time, none), new ToProcess.Excerpt.Run(BERTH, time, none)));
+    }
+
+    @Test
     void aShareJoinsNoLowerThanTheViewWhichStandsStillMeanwhile() {
         gateway.send(berthThrough(110));
         leader.send(end(105));

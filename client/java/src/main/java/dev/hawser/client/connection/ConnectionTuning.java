@@ -1,7 +1,7 @@
 package dev.hawser.client.connection;
 
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 
 /**
  * The numbers by which a process judges its gateway and looks for another. Most are counts of ticks and not times, so that a process

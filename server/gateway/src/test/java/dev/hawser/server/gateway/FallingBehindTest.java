@@ -1,9 +1,5 @@
 package dev.hawser.server.gateway;
 
-import dev.hawser.kernel.objects.Fields;
-import dev.hawser.kernel.keys.Key;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
 import static dev.hawser.kernel.wire.Section.Kind.ENTRIES;
 import static dev.hawser.kernel.wire.Section.Kind.FRESH_COPY;
 import static dev.hawser.kernel.wire.Section.Kind.NET_CHANGE;
@@ -13,7 +9,9 @@ import static dev.hawser.server.gateway.Scene.filler;
 import static dev.hawser.server.gateway.Scene.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -23,6 +21,8 @@ import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a process is sent when it, its link or its gateway has not kept up. */

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway;
 
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -21,6 +20,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.sessions.LocalProcess;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -156,7 +156,8 @@ final class ScriptedProcess extends LocalProcess {
     /** Returns its copy of a share, with the objects in hexadecimal. */
     Map<Key, String> objects(ShareEntry share) {
         Map<Key, String> objects = new TreeMap<>();
-        Objects.requireNonNull(copies.get(share.id())).forEach((key, object) -> objects.put(key, HexFormat.of().formatHex(object)));
+        Objects.requireNonNull(copies.get(share.id()))
+                .forEach((key, object) -> objects.put(key, HexFormat.of().formatHex(object)));
         return objects;
     }
 

@@ -108,13 +108,14 @@ final class StatusDigest {
         for (SlowSubscriber slow : slowest()) {
             GatewayReport.Subscriber subscriber = slow.subscriber();
             if (subscriber.lagMicros() > FAR_BEHIND_MICROS) {
-                problems.add(("subscriber '%s' (session %d at gateway %d) is %d s behind. Nobody else waits for it. Check"
-                                + " its link and its load, or have it open fewer shares")
-                        .formatted(
-                                subscriber.identity(),
-                                subscriber.session(),
-                                slow.gateway(),
-                                subscriber.lagMicros() / Micros.ofSeconds(1)));
+                problems.add(
+                        ("subscriber '%s' (session %d at gateway %d) is %d s behind. Nobody else waits for it. Check"
+                                        + " its link and its load, or have it open fewer shares")
+                                .formatted(
+                                        subscriber.identity(),
+                                        subscriber.session(),
+                                        slow.gateway(),
+                                        subscriber.lagMicros() / Micros.ofSeconds(1)));
             }
         }
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {

@@ -1,12 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import dev.hawser.simulation.cluster.Shape;
-import dev.hawser.server.gateway.GatewayReport;
-import dev.hawser.server.admin.Json;
-import dev.hawser.server.admin.ClusterStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -15,11 +8,18 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Direction;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -200,10 +200,14 @@ class SlowLinkTest {
         long calmMillis = slowestOfTheOfficesCommitsMillis(15_000);
         long calmTailBytes = gatewayReport().tailBytes();
 
-        List<SimulatedClient> troubled = IntStream.range(0, 12).mapToObj(number -> story.connect(yard)).toList();
+        List<SimulatedClient> troubled =
+                IntStream.range(0, 12).mapToObj(number -> story.connect(yard)).toList();
         Map<String, Long> bytesByHost = new HashMap<>();
-        story.cluster.links().setTap((from, to, fromProcess, packet) -> bytesByHost.merge(to, (long) packet.length, Long::sum));
-        troubled.subList(0, 10).forEach(client -> story.cluster.links().throttle(client.name(), BYTES_PER_MILLI * 1_000));
+        story.cluster
+                .links()
+                .setTap((from, to, fromProcess, packet) -> bytesByHost.merge(to, (long) packet.length, Long::sum));
+        troubled.subList(0, 10)
+                .forEach(client -> story.cluster.links().throttle(client.name(), BYTES_PER_MILLI * 1_000));
         troubled.subList(10, 12).forEach(client -> client.process().pause(Micros.ofSeconds(60)));
 
         assertThat(slowestOfTheOfficesCommitsMillis(45_000)).isLessThanOrEqualTo(calmMillis + 5);
@@ -228,7 +232,9 @@ class SlowLinkTest {
         List<CompletableFuture<? extends Outcome<?>>> outcomes = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             outcomes.add(ship.hawser()
-                    .runAsync(TransactionOptions.DEFAULT, tx -> ship.share(yard).counter("lifts").add(tx, 1)));
+                    .runAsync(
+                            TransactionOptions.DEFAULT,
+                            tx -> ship.share(yard).counter("lifts").add(tx, 1)));
             port.passMillis(50);
         }
         assertThat(outcomes).allMatch(outcome -> port.await(outcome) instanceof Outcome.Committed);
@@ -237,8 +243,8 @@ class SlowLinkTest {
     private long slowestOfTheOfficesCommitsMillis(long duringMillis) {
         long slowest = 0;
         for (long passed = 0; passed < duringMillis; passed += 100) {
-            long millis = millisUntil(
-                    office.hawser().runAsync(TransactionOptions.DEFAULT, tx -> items(office).put(tx, -1, "timed")));
+            long millis = millisUntil(office.hawser()
+                    .runAsync(TransactionOptions.DEFAULT, tx -> items(office).put(tx, -1, "timed")));
             slowest = Math.max(slowest, millis);
             story.passMillis(100 - millis);
         }
