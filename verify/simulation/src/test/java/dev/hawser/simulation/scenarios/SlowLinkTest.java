@@ -214,7 +214,8 @@ class SlowLinkTest {
         assertThat(gatewayReport().tailBytes()).isLessThan(calmTailBytes * 11 / 10);
         for (SimulatedClient client : troubled) {
             long carriedBytes = troubled.indexOf(client) < 10 ? 45_000L * BYTES_PER_MILLI : 0;
-            assertThat(bytesByHost.get(client.name()) - carriedBytes).isBetween(-200L * KILOBYTE, 400L * KILOBYTE);
+            assertThat(bytesByHost.getOrDefault(client.name(), 0L) - carriedBytes)
+                    .isBetween(-200L * KILOBYTE, 400L * KILOBYTE);
         }
         assertThat(gatewayReport().totals().sessionsDropped()).isEqualTo(2);
     }
