@@ -111,7 +111,10 @@ export class Hawser {
   /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws. */
   tryTransact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<Outcome<T>> {
     requireOutsideBody();
-    return this.#engine.calls.run(body, { ...options, deadlineMs: options.deadlineMs ?? this.#deadlineMs });
+    const { longRunning } = options;
+    if (longRunning && !(longRunning.bodyMs > 0)) throw new RangeError('longRunning.bodyMs must be positive.');
+    const deadlineMs = options.deadlineMs ?? this.#deadlineMs + (longRunning?.bodyMs ?? 0);
+    return this.#engine.calls.run(body, { ...options, deadlineMs });
   }
 
   /** Returns an id to store before its transaction is run, so that the outcome can be resolved after a crash. */

@@ -32,7 +32,7 @@ export type {
   Unknown,
 } from './outcomes.js';
 export type { Share } from './share.js';
-export type { TransactionOptions } from './transaction/calls.js';
+export type { LongRunning, TransactionOptions } from './transaction/calls.js';
 export type { Transaction } from './transaction/draft.js';
 export { describeKey, type Tuple } from './values/collection-keys.js';
 export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js';

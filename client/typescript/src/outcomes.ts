@@ -12,6 +12,7 @@ export type AbortReason = 'conflict' | 'guardFailed' | 'outOfBounds' | 'nothingC
 
 /**
  * - `tooLate`: its body took most of its deadline, or the deadline was too short for it to be sent at all.
+ * - `tooSlow`: it needs a longer turn on a busy object than it may have. See the option `longRunning`.
  * - `staleView`: this process's view stood still or lagged, so it had no snapshot that was recent enough.
  * - `slowLink`: round trips to the gateway take too long for its deadline.
  * - `clusterFull`: it would grow the data, and some server's memory is full. Reads and deletes go on.
@@ -20,6 +21,7 @@ export type RefusalReason =
   | 'unavailable'
   | 'overloaded'
   | 'tooLate'
+  | 'tooSlow'
   | 'staleView'
   | 'slowLink'
   | 'clusterFull'

@@ -17,6 +17,8 @@ export const TUNING = {
   hotKeys: 100,
   /** An attempt that is sent later than this before the deadline would too often end as unknown. */
   lastSendMarginMs: 250,
-  leastLeaseMs: 50,
-  longestLeaseMs: 10_000,
+  /** What a lease has to spare. A process that asked for more than others do would count as slow beside them. */
+  spareLeaseMs: 10,
+  /** How many keys and ranges a first turn claims at most. It doubles with each turn that the call loses. */
+  mostClaims: 16_384,
 } as const;

@@ -5,12 +5,12 @@ import { Attempts } from '../safety/attempts.js';
 import type { ShareKey } from '../shortcut/hot-keys.js';
 import { TUNING } from '../tuning.js';
 import { describeKey } from '../values/collection-keys.js';
-import type { Part } from '../wire/attempt.js';
+import type { Attempt, Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Denial, Incoming } from '../wire/to-process.js';
 import type { Pass, Standing } from './admission.js';
 import { adopt } from './adoption.js';
-import type { Calls } from './calls.js';
+import type { Calls, LongRunning } from './calls.js';
 import { type Answer, Delivery } from './delivery.js';
 import { Draft, type Transaction } from './draft.js';
 import type { QueuePlace } from './kept-places.js';
@@ -42,6 +42,9 @@ export class Call<T> {
   /** Why a queue has turned it away, if one has. */
   #turnedAway: Refused | undefined;
   #runs = 0;
+  /** What a long transaction runs first, until it has. */
+  #outline: LongRunning['outline'] | undefined;
+  #lastRunMs = 0;
   #longestRunMs = 0;
   #bodyMs = 0;
   /** What last held it up. */
@@ -54,12 +57,14 @@ export class Call<T> {
     label: string,
     private readonly deadlineMs: number,
     private readonly onDurable?: (time: number) => void,
+    private readonly longRunning?: LongRunning,
   ) {
+    this.#outline = longRunning?.outline;
     this.earliestTime = calls.views.latest.time;
     this.waiter = new Waiter(deadlineMs);
     const marginMs = Math.min(deadlineMs / 10, TUNING.lastSendMarginMs);
     this.#lastSendAtMs = performance.now() + deadlineMs - marginMs;
-    this.#turn = new Turn(calls, id, label, this.#lastSendAtMs - marginMs);
+    this.#turn = new Turn(calls, id, label, this.#lastSendAtMs - marginMs, longRunning?.bodyMs ?? 0);
   }
 
   async outcome(mustAdopt: boolean, token: number): Promise<Outcome<T>> {
@@ -156,10 +161,13 @@ export class Call<T> {
   async #runOnce(): Step<T> {
     const { connection, views } = this.calls;
     if (connection.state === 'closed') return connection.refusal();
+    if (this.#outline) return this.#claimOutlined(this.#outline);
+    const tooLong = this.#turn.refusalIfTooLong();
+    if (tooLong) return tooLong;
     const draft = new Draft(views.latest, this.id, ++this.#runs);
     const startMs = performance.now();
     const result = draft.execute(this.body);
-    const runMs = performance.now() - startMs;
+    const runMs = (this.#lastRunMs = performance.now() - startMs);
     this.#bodyMs += runMs;
     this.#longestRunMs = Math.max(this.#longestRunMs, runMs);
     if (!result) return this.#awaitChange(draft);
@@ -183,17 +191,28 @@ export class Call<T> {
     return this.#submit(draft, parts, result.value);
   }
 
+  /** Runs the outline in the body's place. What it did is only claimed, and never sent. */
+  async #claimOutlined(outline: LongRunning['outline']): Step<T> {
+    const draft = new Draft(this.calls.views.latest, this.id, 1);
+    if (!draft.execute(outline)) return this.#awaitChange(draft);
+    this.#outline = undefined;
+    const parts = draft.parts();
+    const [someKeyRead = { share: 0, key: '' }] = parts.flatMap(({ share, reads }) =>
+      reads.flatMap((key) => (typeof key === 'string' ? [{ share, key }] : [])),
+    );
+    const outlined = new Delivery(this.calls, this.#attempts, this.#attemptOf(draft, parts));
+    return this.#refusal(draft, parts) ?? this.#onConflict(draft, outlined, someKeyRead);
+  }
+
+  #attemptOf({ time }: Draft, parts: Part[]): Attempt {
+    const { id } = this;
+    const heardThrough = this.calls.heardThrough(id);
+    return { id, number: this.#attempts.nextNumber, rank: this.#turn.rank, snapshot: time, heardThrough, parts };
+  }
+
   async #submit(draft: Draft, parts: Part[], value: T): Step<T> {
     const { calls, id } = this;
-    const heardThrough = calls.heardThrough(id);
-    const attempt = {
-      id,
-      number: this.#attempts.nextNumber,
-      rank: this.#turn.rank,
-      snapshot: draft.time,
-      heardThrough,
-      parts,
-    };
+    const attempt = this.#attemptOf(draft, parts);
     const delivery = new Delivery(calls, this.#attempts, attempt);
     const oversize = delivery.oversize();
     const hotKey = oversize || this.#queuePlace ? undefined : calls.shortcuts.hotKeyOf(attempt);
@@ -276,7 +295,9 @@ export class Call<T> {
   /** The first loss may mean a wait behind this process's other losers. Any other means asking the leaders. */
   async #awaitTurn(draft: Draft, { attempt: lost, message }: Delivery, lostOn: ShareKey): Step<T> {
     const isRefused = () => this.#refusal(draft, lost.parts);
-    if (!this.#ticket && lostOn.share !== 0) {
+    const overrun = this.#turn.refusalIfOverrun(this.#lastRunMs);
+    if (overrun) return overrun;
+    if (!this.#ticket && !this.longRunning && lostOn.share !== 0) {
       const ticket = (this.#ticket = this.calls.lines.join(lostOn.share, lostOn.key, () => this.waiter.check()));
       if (!ticket.isFirst) {
         // Its rank would put it ahead of other processes, which wait at the leader while this one has its turn.

@@ -29,6 +29,18 @@ export interface TransactionOptions {
   readonly id?: TransactionId;
   /** The time of a commit of any process, or of a snapshot. The body waits until the view has reached it, and so is ordered after it in every view. */
   readonly after?: number;
+  /**
+   * Says that the body takes long. The transaction then waits for its turn before the body runs at all, and may keep other writers
+   * waiting for as long as it has said. Without this, a body that overruns a turn of a second and loses is refused as `tooSlow`.
+   */
+  readonly longRunning?: LongRunning;
+}
+
+export interface LongRunning {
+  /** The longest that the body takes. It is added to the connection's deadline, and the operator limits it, to 10 s by default. */
+  readonly bodyMs: number;
+  /** Quickly reads and writes the objects that the body will, so that the turn can claim them. What it writes is thrown away. */
+  readonly outline: (tx: Transaction) => void;
 }
 
 /** The transactions in progress. */
@@ -70,6 +82,7 @@ export class Calls {
       (options.label ?? '').slice(0, MAX_LABEL_LENGTH),
       options.deadlineMs,
       options.onDurable,
+      options.longRunning,
     );
     this.#byId.set(id, call);
     try {

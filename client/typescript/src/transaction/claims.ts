@@ -1,10 +1,12 @@
-import { keyOfBytes, type KeyRange, rangeOf, withPrefix } from '../kernel/keys.js';
+import { keyOfBytes, rangeOf, withPrefix } from '../kernel/keys.js';
 import { Writer } from '../kernel/writer.js';
 import type { Write } from '../kernel/writes.js';
 import { ListPart } from '../values/collection-keys.js';
 import type { Attempt, Claim } from '../wire/attempt.js';
 
-const MAX_CLAIMS = 512;
+const MAX_BYTES = 32 << 20;
+/** The most that a claim takes on the wire, beside its keys. */
+const CLAIM_BYTES = 12;
 
 /** Returns all that the attempt uses. */
 export function claimsOf({ parts, snapshot }: Attempt): Claim[] {
@@ -19,18 +21,20 @@ export function claimsOf({ parts, snapshot }: Attempt): Claim[] {
   ]);
 }
 
-/** Drops repeats, and replaces a great many claims with one range for each share and mode. */
-export function condensed(claims: readonly Claim[]): Claim[] {
-  const distinct = new Map(claims.map((claim) => [JSON.stringify([claim.share, claim.span, claim.mode]), claim]));
-  if (distinct.size <= MAX_CLAIMS) return [...distinct.values()];
-  const widest = new Map<string, Claim & { span: KeyRange }>();
-  for (const { share, span, mode } of distinct.values()) {
-    const { from, to } = rangeOf(span);
-    const sofar = widest.get(share + mode)?.span ?? { from, to };
-    const widened = { from: from < sofar.from ? from : sofar.from, to: to > sofar.to ? to : sofar.to };
-    widest.set(share + mode, { share, span: widened, mode });
+/**
+ * Returns the first claims, without repeats: so many at most, and no more than one message can carry. They are never joined into
+ * ranges, which would hold off the writers of keys that the transaction has not touched.
+ */
+export function firstDistinct(claims: readonly Claim[], most: number): Claim[] {
+  const distinct = new Map<string, Claim>();
+  let bytes = 0;
+  for (const claim of claims) {
+    if (distinct.size >= most || bytes >= MAX_BYTES) break;
+    const { from, to } = rangeOf(claim.span);
+    distinct.set(JSON.stringify([claim.share, claim.span, claim.mode]), claim);
+    bytes += CLAIM_BYTES + from.length + to.length;
   }
-  return [...widest.values()];
+  return [...distinct.values()];
 }
 
 function spanOf(write: Write, snapshot: number): Claim['span'] {

@@ -1,13 +1,15 @@
 import { contains } from '../kernel/keys.js';
+import { type Refused, refused } from '../outcomes.js';
 import type { ShareKey } from '../shortcut/hot-keys.js';
 import { TUNING } from '../tuning.js';
 import type { Attempt, Claim } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Calls } from './calls.js';
-import { claimsOf, condensed } from './claims.js';
+import { claimsOf, firstDistinct } from './claims.js';
 
-const LONGEST_PATIENCE_MS = 365 * 24 * 3_600_000;
+/** Any longer time is sent as this one. */
+const FOR_EVER_MS = 365 * 24 * 3_600_000;
 /** A shortcut takes a short silence for a failure, so it is no way for a long upload. */
 const MAX_SHORTCUT_BYTES = 64 << 10;
 
@@ -23,7 +25,9 @@ export class Turn {
   #claims: Claim[] = [];
   #number = 0;
   #turnsUsed = 0;
+  #wasUsedByLastAttempt = false;
   #neededMs = 0;
+  #limitMs = Infinity;
   #lostInView = 0n;
   /** The key whose shortcut the next request may take. */
   #way: ShareKey | undefined;
@@ -37,6 +41,8 @@ export class Turn {
     private readonly label: string,
     /** Leaders pass it over after this, when it could no longer use a turn. */
     private readonly waitsUntilMs: number,
+    /** How long the application has said that the body takes, or 0. */
+    private readonly longMs: number,
   ) {}
 
   /** A request that was made without a loss has no rank until its grant. The view that it was made in then keeps its place. */
@@ -51,9 +57,12 @@ export class Turn {
     const blamed: Claim[] = share === 0 ? [] : [{ share, span: key, mode: 'read' }];
     blamed.push(...used.filter((claim) => claim.share === share && contains(claim.span, key)));
     const stillUsed = this.#lostOn.filter((claim) => lost.parts.some((part) => part.share === claim.share));
-    this.#lostOn = condensed([...stillUsed, ...blamed]);
-    this.#claims = condensed([...used, ...this.#lostOn]);
-    this.#neededMs = TUNING.leastLeaseMs + 2 * (runMs + this.calls.connection.probes.roundTripMs);
+    // Each claim costs a leader time in which it does nothing else, so a vast turn is had only after smaller ones have failed.
+    const most = TUNING.mostClaims * 2 ** this.#turnsUsed;
+    this.#lostOn = firstDistinct([...stillUsed, ...blamed], most);
+    this.#claims = firstDistinct([...this.#lostOn, ...used], this.#lostOn.length + most);
+    const { roundTripMs } = this.calls.connection.probes;
+    this.#neededMs = TUNING.spareLeaseMs + Math.max(this.longMs, 2 * runMs) + 2 * roundTripMs;
     this.#lostInView = BigInt(this.calls.views.latest.time);
     this.#way = bytes <= MAX_SHORTCUT_BYTES ? { share, key } : undefined;
     this.#hotKey = this.calls.shortcuts.hotKeyOf(lost);
@@ -61,17 +70,35 @@ export class Turn {
     this.sendIfDue();
   }
 
-  onGranted({ turn, rank }: Incoming<'turnGranted'>): void {
+  onGranted({ turn, rank, limitMicros }: Incoming<'turnGranted'>): void {
     if (this.state !== 'asked' || turn !== this.#number) return;
     this.state = 'held';
     this.wasEverGranted = true;
     this.rank = rank;
+    this.#limitMs = limitMicros / 1000;
     if (this.#hotKey) this.calls.shortcuts.hotKeys.onGranted(this.#hotKey, this.#hintCountAtAsking);
+  }
+
+  /** Returns the refusal for a call that has said that it needs more than the turn that it has been granted. */
+  refusalIfTooLong(): Refused | undefined {
+    return this.longMs > this.#limitMs ? this.#tooSlow(this.longMs) : undefined;
+  }
+
+  /**
+   * Returns the refusal for a call that has just lost because it overran the longest turn that it can have. One slow round trip may
+   * be chance, so the way counts against it only once it has lost a turn before.
+   */
+  refusalIfOverrun(runMs: number): Refused | undefined {
+    const neededMs = runMs + (this.#turnsUsed > 1 ? this.calls.connection.probes.roundTripMs : 0);
+    const hasOverrun = this.#wasUsedByLastAttempt && neededMs >= this.#limitMs;
+    this.#wasUsedByLastAttempt = false;
+    return hasOverrun ? this.#tooSlow(neededMs) : undefined;
   }
 
   /** A submit ends the turn at the gateway. */
   onSubmit(): void {
-    if (this.state === 'held') this.#turnsUsed++;
+    this.#wasUsedByLastAttempt = this.state === 'held';
+    if (this.#wasUsedByLastAttempt) this.#turnsUsed++;
     this.state = 'none';
   }
 
@@ -95,13 +122,23 @@ export class Turn {
     this.rank = 0n;
   }
 
+  #tooSlow(neededMs: number): Refused {
+    const cure =
+      this.longMs === 0
+        ? 'say that it is long with the option longRunning.'
+        : 'ask the operator to raise gateway.long-turn-millis. A process that may only read one of the shares gets no long turn.';
+    const cause = `It needs a turn of ${Math.round(neededMs)} ms, and may keep other writers waiting for only ${this.#limitMs} ms.`;
+    return refused('tooSlow', `${cause} Make the body quicker, or ${cure}`);
+  }
+
   #send(): void {
     this.state = 'asked';
-    // Losing under a turn means that the lease was too short.
-    const leaseMicros = Math.ceil(1000 * Math.min(this.#neededMs * 2 ** this.#turnsUsed, TUNING.longestLeaseMs));
+    // Losing under a turn means that the lease was too short. The gateway sets the limit.
+    const leaseMicros = Math.ceil(1000 * Math.min(this.#neededMs * 2 ** this.#turnsUsed, FOR_EVER_MS));
+    const longMicros = Math.ceil(1000 * Math.min(this.longMs, FOR_EVER_MS));
     const { id, rank, label } = this;
-    const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - performance.now()), LONGEST_PATIENCE_MS);
-    const terms = { rank, leaseMicros, patienceMicros: Math.floor(1000 * patienceMs) };
+    const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - this.longMs - performance.now()), FOR_EVER_MS);
+    const terms = { rank, leaseMicros, longMicros, patienceMicros: Math.floor(1000 * patienceMs) };
     const { shortcuts } = this.calls;
     this.#hintCountAtAsking = shortcuts.hotKeys.hintCount;
     shortcuts.ask({ kind: 'askTurn', id, turn: ++this.#number, ...terms, label, claims: this.#claims }, this.#way);

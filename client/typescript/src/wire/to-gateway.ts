@@ -24,6 +24,7 @@ export type ToGateway =
       turn: number;
       rank: bigint;
       leaseMicros: number;
+      longMicros: number;
       patienceMicros: number;
       label: string;
       claims: readonly Claim[];
@@ -67,6 +68,7 @@ function write(out: Writer, message: ToGateway): Writer {
       return writeAttempt(out.byte(5), message.attempt);
     case 'askTurn':
       writeId(out.byte(6), message.id).varint(message.turn).bigVarint(message.rank).varint(message.leaseMicros);
+      out.varint(message.longMicros);
       return out.varint(message.patienceMicros).string(message.label).list(message.claims, writeClaim);
     case 'endTurn':
       return writeId(out.byte(7), message.id);

@@ -59,7 +59,7 @@ export type ToProcess =
   | { kind: 'committed'; id: TransactionId; number: number; time: number }
   | { kind: 'denied'; id: TransactionId; number: number; rank: bigint; denial: Denial }
   | { kind: 'refused'; id: TransactionId; number: number; problem: Problem }
-  | { kind: 'turnGranted'; id: TransactionId; turn: number; rank: bigint }
+  | { kind: 'turnGranted'; id: TransactionId; turn: number; rank: bigint; limitMicros: number }
   | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number }
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; json: string }
@@ -126,7 +126,13 @@ function readMessage(input: Reader): ToProcess {
     case 10:
       return { kind: 'refused', id: readId(input), number: input.varint(), problem: readProblem(input) };
     case 11:
-      return { kind: 'turnGranted', id: readId(input), turn: input.varint(), rank: input.bigVarint() };
+      return {
+        kind: 'turnGranted',
+        id: readId(input),
+        turn: input.varint(),
+        rank: input.bigVarint(),
+        limitMicros: input.varint(),
+      };
     case 12:
       return { kind: 'resolved', request: input.varint(), resolution: input.oneOf(RESOLUTIONS), time: input.varint() };
     case 13:

@@ -97,7 +97,7 @@ export const wire = {
   committed: ({ id, number }: Named, time: number) => writeId(new Writer().byte(8), id).varint(number).varint(time),
   refused: ({ id, number }: Named, code: number) =>
     writeId(new Writer().byte(10), id).varint(number).byte(code).string('No'),
-  granted: ({ id, number }: Named) => writeId(new Writer().byte(11), id).varint(number).varint(7),
+  granted: ({ id, number }: Named) => writeId(new Writer().byte(11), id).varint(number).varint(7).varint(1_000_000),
   hotKey: (share: number, key: string, gateway: string) => new Writer().byte(16).varint(share).key(key).string(gateway),
   closing: () => new Writer().byte(18),
   turnIsNext: () => new Writer().byte(20),
@@ -138,9 +138,14 @@ function readSent(input: Reader) {
     }
     case 6: {
       const head = { id: readId(input), number: input.varint(), rank: input.varint() };
-      const terms = { leaseMicros: input.varint(), patienceMicros: input.varint(), label: input.string() };
-      input.list(() => [input.varint(), readSpan(input), input.byte()]);
-      return { kind: 'askTurn', ...head, ...terms } as const;
+      const terms = {
+        leaseMicros: input.varint(),
+        longMicros: input.varint(),
+        patienceMicros: input.varint(),
+        label: input.string(),
+      };
+      const claims = input.list(() => [input.varint(), readSpan(input), input.byte()]);
+      return { kind: 'askTurn', ...head, ...terms, claims } as const;
     }
     case 7:
       return { kind: 'endTurn', id: readId(input) } as const;

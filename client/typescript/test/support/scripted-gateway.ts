@@ -116,15 +116,15 @@ export class ScriptedGateway {
     return this.#say(out.byte(7).varint(time).varint(0));
   }
 
-  /** Says that the first attempt has lost on a slot of the yard. The reason is as on the wire, where 0 is a conflict. */
-  deny(id: TransactionId, slot: string, rank: number, reason = 0): Promise<void> {
+  /** Says that an attempt has lost on a slot of the yard. The reason is as on the wire, where 0 is a conflict. */
+  deny(id: TransactionId, slot: string, rank: number, reason = 0, attempt = 1): Promise<void> {
     return this.#say(
-      writeId(new Writer().byte(9), id).varint(1).varint(rank).byte(reason).varint(1).key(slotKey(slot)),
+      writeId(new Writer().byte(9), id).varint(attempt).varint(rank).byte(reason).varint(1).key(slotKey(slot)),
     );
   }
 
   grant(id: TransactionId, rank: number): Promise<void> {
-    return this.#say(writeId(new Writer().byte(11), id).varint(1).varint(rank));
+    return this.#say(writeId(new Writer().byte(11), id).varint(1).varint(rank).varint(1_000_000));
   }
 
   refuse(id: TransactionId): Promise<void> {

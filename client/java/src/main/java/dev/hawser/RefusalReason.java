@@ -8,6 +8,8 @@ public enum RefusalReason {
     OVERLOADED,
     /** Its body took most of its deadline, or the deadline was too short for it to be sent at all. */
     TOO_LATE,
+    /** It needs a longer turn on a busy object than it may have. See {@link TransactionOptions#longRunning}. */
+    TOO_SLOW,
     /** This process's view stood still or lagged, so it had no snapshot that was recent enough. */
     STALE_VIEW,
     /** Round trips to the gateway take too long for its deadline. */

@@ -21,6 +21,13 @@ public interface Transaction extends ReadContext {
     long snapshotTime();
 
     /**
+     * Tells whether this process has seen a commit overwrite something that this run has read. The run then cannot commit, so a long
+     * body may as well return at once, with any value: its writes and its value are dropped, and it runs again under a turn. False is
+     * no promise that it will commit. The cost grows with what has been read.
+     */
+    boolean hasLost();
+
+    /**
      * Drops this run's writes, and runs the body again once something that it has read changes. If nothing does by the
      * deadline, the transaction is aborted as {@link AbortReason#NOTHING_CHANGED}. This call never returns; its type
      * allows {@code return tx.awaitChange()}.

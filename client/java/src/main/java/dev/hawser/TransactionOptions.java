@@ -1,13 +1,15 @@
 package dev.hawser;
 
 import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** How one transaction is run. Immutable: start from {@link #DEFAULT} or {@link #labelled}, and keep what is returned. */
 public final class TransactionOptions {
     /** No label, the connection's deadline, a new id, and an outcome that waits for this process's view. */
-    public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null, 0, null);
+    public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null, 0, null, null);
 
     private static final int MAX_LABEL_LENGTH = 64;
 
@@ -18,6 +20,7 @@ public final class TransactionOptions {
     private final @Nullable LongConsumer durableListener;
     private final long afterTime;
     private final @Nullable StageListener stageListener;
+    private final @Nullable LongRunning longRunning;
 
     private TransactionOptions(
             String label,
@@ -26,7 +29,8 @@ public final class TransactionOptions {
             boolean awaitsView,
             @Nullable LongConsumer durableListener,
             long afterTime,
-            @Nullable StageListener stageListener) {
+            @Nullable StageListener stageListener,
+            @Nullable LongRunning longRunning) {
         this.label = label;
         this.deadline = deadline;
         this.id = id;
@@ -34,6 +38,7 @@ public final class TransactionOptions {
         this.durableListener = durableListener;
         this.afterTime = afterTime;
         this.stageListener = stageListener;
+        this.longRunning = longRunning;
     }
 
     /** Returns the defaults with a short name for this kind of transaction, which conflicts and the status show. */
@@ -42,7 +47,7 @@ public final class TransactionOptions {
             throw new IllegalArgumentException(
                     "A label has at most " + MAX_LABEL_LENGTH + " characters. Shorten '" + label + "'.");
         }
-        return new TransactionOptions(label, null, null, true, null, 0, null);
+        return new TransactionOptions(label, null, null, true, null, 0, null, null);
     }
 
     /** Sets how long the transaction may take from its start, reruns included. */
@@ -54,7 +59,8 @@ public final class TransactionOptions {
                 awaitsView,
                 durableListener,
                 afterTime,
-                stageListener);
+                stageListener,
+                longRunning);
     }
 
     /**
@@ -66,7 +72,8 @@ public final class TransactionOptions {
      * {@link Hawser#resolve} takes an answer from every group.
      */
     public TransactionOptions withId(TransactionId id) {
-        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, stageListener);
+        return new TransactionOptions(
+                label, deadline, id, awaitsView, durableListener, afterTime, stageListener, longRunning);
     }
 
     /**
@@ -81,12 +88,36 @@ public final class TransactionOptions {
      */
     public TransactionOptions after(long token) {
         return new TransactionOptions(
-                label, deadline, id, awaitsView, durableListener, Math.max(afterTime, token), stageListener);
+                label,
+                deadline,
+                id,
+                awaitsView,
+                durableListener,
+                Math.max(afterTime, token),
+                stageListener,
+                longRunning);
+    }
+
+    /**
+     * Says that the body takes long. The transaction then waits for its turn before the body runs at all, and may keep other writers
+     * waiting for as long as it has said. Without this, a turn lasts a second at most, and a body that overruns it and loses is refused
+     * as {@link RefusalReason#TOO_SLOW}. Unless a deadline is set, the body's time is added to the connection's.
+     *
+     * @param bodyTime the longest that the body takes. If that is more than the operator allows, 10 s by default, the transaction is
+     *     refused without running it
+     * @param outline quickly reads and writes the objects that the body will, so that the turn can claim them. What it writes is
+     *     thrown away, so any values will do
+     */
+    public TransactionOptions longRunning(Duration bodyTime, Consumer<Transaction> outline) {
+        var said =
+                new LongRunning(HawserBuilder.requirePositive(bodyTime, "bodyTime"), Objects.requireNonNull(outline));
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, stageListener, said);
     }
 
     /** Reports a commit as soon as it is durable. A local read straight afterwards may not show it yet. */
     public TransactionOptions untilDurable() {
-        return new TransactionOptions(label, deadline, id, false, durableListener, afterTime, stageListener);
+        return new TransactionOptions(
+                label, deadline, id, false, durableListener, afterTime, stageListener, longRunning);
     }
 
     /**
@@ -94,7 +125,7 @@ public final class TransactionOptions {
      * connection's own thread, and must not block.
      */
     public TransactionOptions onDurable(LongConsumer listener) {
-        return new TransactionOptions(label, deadline, id, awaitsView, listener, afterTime, stageListener);
+        return new TransactionOptions(label, deadline, id, awaitsView, listener, afterTime, stageListener, longRunning);
     }
 
     /** Adds a listener that is told how long the transaction spends in each of its stages. */
@@ -109,7 +140,7 @@ public final class TransactionOptions {
                         listener.onStageEnded(stage, nanos);
                     }
                 };
-        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, all);
+        return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, all, longRunning);
     }
 
     /** Returns the label, which is empty if none was given. */
@@ -135,6 +166,11 @@ public final class TransactionOptions {
     /** Returns the time that the transaction is ordered after, or 0. */
     public long afterTime() {
         return afterTime;
+    }
+
+    /** Returns what it has said of being long, if anything. */
+    public @Nullable LongRunning longRunning() {
+        return longRunning;
     }
 
     /** Returns who is told of the stages, if anyone. */

@@ -28,7 +28,13 @@ final class StatusText {
                                 ? "It needs attention:"
                                 : status.settled() ? "All is well." : "It is working; " + progress(status)));
         status.problems().forEach(problem -> text.append("  - ").append(problem).append(".\n"));
-        return text.toString() + servers(status) + groups(status) + inDoubt(status) + hottest(status) + slowest(status);
+        return text.toString()
+                + servers(status)
+                + groups(status)
+                + inDoubt(status)
+                + hottest(status)
+                + slowHolders(status)
+                + slowest(status);
     }
 
     /** Says what the cluster is busy with, or waiting for. */
@@ -126,6 +132,19 @@ final class StatusText {
         var table = new Table("HOTTEST OBJECT", "SHARE", "RECENT LOSSES", "A LOSER'S LABEL");
         status.hottest()
                 .forEach(hot -> table.add(CollectionKey.describe(hot.key()), hot.share(), hot.losses(), hot.label()));
+        return table;
+    }
+
+    private static Table slowHolders(ClusterStatus status) {
+        var table = new Table("SLOW HOLDER", "GATEWAY", "OBJECT", "SHARE", "HELD FOR");
+        for (ClusterStatus.SlowHolder holder : status.slowHolders()) {
+            table.add(
+                    holder.label().isEmpty() ? "(no label)" : holder.label(),
+                    holder.gateway(),
+                    CollectionKey.describe(holder.key()),
+                    holder.share(),
+                    holder.heldMicros() / 1_000 + " ms");
+        }
         return table;
     }
 

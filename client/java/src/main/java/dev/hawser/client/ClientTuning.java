@@ -20,8 +20,7 @@ import dev.hawser.kernel.runtime.Micros;
  * @param fewTries how often a call tries what seldom helps: waiting for a key that it only reads, or a turn on a key in doubt
  * @param cheapBodyMicros a slower body is too likely to lose again, and too dear to run again without a turn
  * @param rerunsPerCommit how many of the calls that wait for any free key in a share run again, when a call frees some
- * @param mostClaims a turn on more keys and ranges claims one range in each share
- * @param longestLeaseMicros the longest lease that a turn asks for
+ * @param mostClaims how many keys and ranges a first turn claims at most. It doubles with each turn that the call loses
  */
 public record ClientTuning(
         long sweepMicros,
@@ -37,8 +36,7 @@ public record ClientTuning(
         int fewTries,
         long cheapBodyMicros,
         int rerunsPerCommit,
-        int mostClaims,
-        long longestLeaseMicros) {
+        int mostClaims) {
 
     public static final ClientTuning DEFAULT = new ClientTuning(
             /* sweepMicros= */ Micros.ofMillis(50),
@@ -54,8 +52,7 @@ public record ClientTuning(
             /* fewTries= */ 4,
             /* cheapBodyMicros= */ Micros.ofMillis(20),
             /* rerunsPerCommit= */ 2,
-            /* mostClaims= */ 512,
-            /* longestLeaseMicros= */ Micros.ofSeconds(30));
+            /* mostClaims= */ 16_384);
 
     public ClientTuning {
         requireBelow(0, sweepMicros, "sweeps must take a pause");

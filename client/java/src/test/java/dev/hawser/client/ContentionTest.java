@@ -271,19 +271,22 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
-    void aWideTransactionClaimsRanges() {
+    void aWideTransactionClaimsItsOwnKeysAndMoreOfThemAfterEachLostTurn() {
         client.runAsync(tx -> {
-            for (int i = 0; i < 5_000; i++) {
+            for (int i = 0; i < 20_000; i++) {
                 read(tx, "berth", "key" + i);
             }
             write(tx, "yard", "slot", "x");
         });
         deny(submitted(), Denial.Reason.BLOCKED, 7);
+        ToGateway.AskTurn first = asked();
+        assertThat(first.claims()).hasSizeBetween(16_384, 16_386).allMatch(claim -> claim.span() instanceof Key);
+        assertThat(first.claims().get(0)).isEqualTo(WRITES_SLOT);
 
-        assertThat(asked().claims())
-                .hasSize(2)
-                .contains(WRITES_SLOT)
-                .anyMatch(claim -> claim.share() == BERTH && claim.span().contains(Key.of("key999")));
+        gateway.send(grantOf(first));
+        deny(submitted(), Denial.Reason.BLOCKED, 7);
+
+        assertThat(asked().claims()).hasSize(20_001);
     }
 
     @Test
@@ -392,6 +395,6 @@ class ContentionTest extends ClientStory {
     }
 
     private static ToProcess grantOf(ToGateway.AskTurn ask) {
-        return new ToProcess.TurnGranted(ask.id(), ask.request(), ask.rank());
+        return new ToProcess.TurnGranted(ask.id(), ask.request(), ask.rank(), 1_000_000);
     }
 }

@@ -119,7 +119,7 @@ class OutcomesTest extends ClientStory {
         Attempt first = submitted();
         deny(first, Denial.Reason.CONFLICT, 7);
         gateway.send(new ToProcess.TurnGranted(
-                first.id(), gateway.take(ToGateway.AskTurn.class).request(), 7));
+                first.id(), gateway.take(ToGateway.AskTurn.class).request(), 7, 1_000_000));
         Attempt second = submitted();
 
         // Taken for the second attempt's, these would start a third, or report as failed what then commits.

@@ -355,6 +355,6 @@ class ShortcutTest extends ClientStory {
     }
 
     private static ToProcess grantOf(ToGateway.AskTurn ask) {
-        return new ToProcess.TurnGranted(ask.id(), ask.request(), 7);
+        return new ToProcess.TurnGranted(ask.id(), ask.request(), 7, 1_000_000);
     }
 }

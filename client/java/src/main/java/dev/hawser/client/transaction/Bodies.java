@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.LongRunning;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.Transaction;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,9 @@ public final class Bodies {
         private boolean knownToLoop;
         private long inBodyMicros;
 
+        /** What a long transaction runs first, until it has. */
+        private @Nullable Consumer<Transaction> outline;
+
         // Given by the loop, which then hands the call to the body's thread.
         private int attempt = 1;
         private long rank;
@@ -90,7 +95,13 @@ public final class Bodies {
             TransactionId given = options.id();
             TxId id = given == null ? ids.mint() : TransactionIds.toKernel(given);
             Duration deadline = Objects.requireNonNullElse(options.deadline(), settings.deadline());
-            call = new Call(calls, id, options, ClientSettings.toMicros(deadline), this);
+            long allowedMicros = ClientSettings.toMicros(deadline);
+            LongRunning longRunning = options.longRunning();
+            if (longRunning != null) {
+                outline = longRunning.outline();
+                allowedMicros += options.deadline() == null ? ClientSettings.toMicros(longRunning.bodyTime()) : 0;
+            }
+            call = new Call(calls, id, options, allowedMicros, this);
         }
 
         @Override
@@ -158,7 +169,9 @@ public final class Bodies {
         private Run run() {
             while (true) {
                 int number = runs + 1;
-                runs = number;
+                if (outline == null) {
+                    runs = number;
+                }
                 var draft = new Draft(call.publicId, number, views);
                 try {
                     Object value = applyBody(draft);
@@ -192,7 +205,11 @@ public final class Bodies {
             inside[0] = true;
             long startMicros = loop.nowMicros();
             try {
-                return body.apply(draft);
+                if (outline == null) {
+                    return body.apply(draft);
+                }
+                outline.accept(draft);
+                return null;
             } finally {
                 inside[0] = wasInside;
                 draft.end();
@@ -202,6 +219,10 @@ public final class Bodies {
 
         private Run seal(Draft draft, @Nullable Object value) {
             var submission = new Submission(draft, call.id, attempt, rank, ids.heardThrough(call.id));
+            if (outline != null) {
+                outline = null;
+                return new Run.Outlined(submission);
+            }
             // Looked at here, so that a busy loop need not.
             draft.overwrittenIn(views.latest());
             return new Run.Ready(draft, submission, value);

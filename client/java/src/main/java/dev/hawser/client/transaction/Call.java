@@ -80,6 +80,11 @@ final class Call {
         timing.onRunEnded(runs(), inBodyMicros, nowMicros);
         if (run instanceof Run.Ready ready) {
             onReady(ready);
+        } else if (run instanceof Run.Outlined outlined) {
+            delivery.retain(outlined.submission(), null);
+            if (!endIfUnreachable()) {
+                onLoss(outlined.submission().someKeyRead(), true);
+            }
         } else if (run instanceof Run.Stopped stopped) {
             onStopped(stopped.draft());
         } else if (run instanceof Run.Settled settled) {
@@ -126,7 +131,7 @@ final class Call {
     void onLetIn() {
         if (draft != null) {
             dispatch(draft, true);
-        } else if (isTooLateToSend()) {
+        } else if (timing.isTooLateToSend(false)) {
             giveUp();
         } else {
             runAgain();
@@ -138,8 +143,11 @@ final class Call {
         if (endIfUnreachable() || restartIfShareClosed(run)) {
             return;
         }
-        if (isTooLateToSend()) {
+        if (timing.isTooLateToSend(stage == Stage.RUNNING && !wasLetIn)) {
             giveUp();
+        } else if (run.lostOn() != null) {
+            turn.onRunAbandoned();
+            onLoss(run.lostOn(), true);
         } else if (turn.isHeld() && calls.connection.isUp()) {
             // Under a turn the attempt is always sent, so that no guess made here can starve it.
             send();
@@ -259,15 +267,21 @@ final class Call {
     private void onLoss(@Nullable ShareKey target, boolean toRival) {
         draft = null;
         diagnosis.onLoss(target, toRival);
-        if (target == null || !lines.isHeldByAnother(target) || !patience.allowsWait(submission(), target)) {
+        Ending overrun = turn.refusalIfOverrun(submission());
+        if (overrun != null) {
+            end(overrun);
+        } else if (target == null
+                || turn.isLong()
+                || !lines.isHeldByAnother(target)
+                || !patience.allowsWait(submission(), target)) {
             enter(Stage.AWAITING_TURN);
             turn.onLoss(submission(), target);
             askForTurn(target);
             lines.holdOnly(target);
-            return;
+        } else {
+            enter(Stage.IN_LINE);
+            patience.joinLine(lines, target, submission());
         }
-        enter(Stage.IN_LINE);
-        patience.joinLine(lines, target, submission());
     }
 
     /** A turn cannot be used before the view moves, and would hold others off until then. So the request waits, at its rank. */
@@ -282,11 +296,13 @@ final class Call {
     }
 
     void onTurnGranted(ToProcess.TurnGranted grant) {
-        if (stage != Stage.AWAITING_TURN
-                || !turn.onGranted(grant.request(), grant.rank(), submission(), diagnosis.contested())) {
+        if (stage != Stage.AWAITING_TURN || !turn.onGranted(grant, submission(), diagnosis.contested())) {
             return;
         }
-        if (calls.views.isHeldBack()) {
+        Ending refusal = turn.refusalIfTooLong();
+        if (refusal != null) {
+            end(refusal);
+        } else if (calls.views.isHeldBack()) {
             enter(Stage.HELD_BACK);
         } else {
             runAgain();
@@ -358,7 +374,7 @@ final class Call {
             }
             case ADOPTING, AWAITING_TOKEN, QUEUED, HELD_BACK -> endIfUnreachable();
             case IN_LINE, AWAITING_TURN -> {
-                if (!endIfUnreachable() && isTooLateToWait(nowMicros)) {
+                if (!endIfUnreachable() && turn.isTooLateToWait(nowMicros)) {
                     giveUp();
                 }
             }
@@ -411,16 +427,6 @@ final class Call {
         draft = null;
         caller.runAgain(
                 attempts.nextNumber(), turn.rank(), calls.count() >= calls.tuning.busyCalls() && !turn.isHeld());
-    }
-
-    /** An attempt that was sent at the last moment would turn a plain no into an unknown. */
-    private boolean isTooLateToSend() {
-        return timing.hasAtMostMargins(stage == Stage.RUNNING && !wasLetIn ? 0 : 1);
-    }
-
-    /** A queue whose calls waited to the last moment would serve only those who are too late. */
-    private boolean isTooLateToWait(long nowMicros) {
-        return stage == Stage.AWAITING_TURN && turn.isAsked() ? turn.isGivenUp(nowMicros) : timing.hasAtMostMargins(2);
     }
 
     private boolean endIfUnreachable() {

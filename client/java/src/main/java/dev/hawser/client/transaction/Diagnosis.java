@@ -96,6 +96,18 @@ final class Diagnosis {
                         .formatted(CollectionKey.describe(contested.key), contested.share.name()));
     }
 
+    /** Refuses a call that needs a longer turn than it may have. */
+    Ending tooSlow(long neededMicros, long limitMicros) {
+        String cure = call.options.longRunning() == null
+                ? "Make the body quicker, or say that it is long with TransactionOptions.longRunning."
+                : "Make the body quicker, or ask the operator to raise gateway.long-turn-millis. A process that may only "
+                        + "read one of the shares gets no long turn.";
+        return refused(
+                RefusalReason.TOO_SLOW,
+                "It needs a turn of %,d ms, and may keep other writers waiting for only %,d ms. %s"
+                        .formatted(neededMicros / 1_000, limitMicros / 1_000, cure));
+    }
+
     Ending unreachable() {
         Problem trouble = calls.connection.trouble();
         if (calls.connection.state() == ConnectionState.CLOSED) {
@@ -182,7 +194,8 @@ final class Diagnosis {
         } else if (bodyMicros > allowedMicros / 2) {
             return refused(
                     RefusalReason.TOO_LATE,
-                    "Its body took %,d ms, and its deadline is %,d ms. Make the body quicker, or allow it more time."
+                    ("Its body took %,d ms, and its deadline is %,d ms. Make the body quicker, or allow it more time. "
+                                    + "If it ran in vain, TransactionOptions.longRunning spares it that.")
                             .formatted(bodyMicros / 1_000, allowedMicros / 1_000));
         } else if (stage == Stage.QUEUED || (obstacle == null && !hasLost)) {
             return hasQueued

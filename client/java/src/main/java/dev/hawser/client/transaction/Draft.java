@@ -40,6 +40,9 @@ final class Draft implements RawTransaction {
     private @Nullable ShareKey doubtful;
     private @Nullable String unavailableShare;
 
+    /** The key on which the body has been told that it has lost. It may have stopped half way, so the run must never be sent. */
+    private @Nullable ShareKey lostOn;
+
     /** Likewise recorded: the other thread's write is missing, so the rest must not commit. */
     private volatile @Nullable IllegalStateException useByAnotherThread;
 
@@ -64,6 +67,17 @@ final class Draft implements RawTransaction {
     @Override
     public long snapshotTime() {
         return snapshot.time();
+    }
+
+    @Override
+    public boolean hasLost() {
+        requireRunning();
+        if (lostOn == null) {
+            lostOn = overwrittenIn(views.latest());
+            // The body may read more, which has not been compared with this view.
+            touches.values().forEach(touch -> touch.unchangedIn = touch.writer.base());
+        }
+        return lostOn != null;
     }
 
     @Override
@@ -106,6 +120,11 @@ final class Draft implements RawTransaction {
     /** Returns the name of the unavailable share that stopped the run. */
     String unavailableShare() {
         return Objects.requireNonNull(unavailableShare);
+    }
+
+    @Nullable
+    ShareKey lostOn() {
+        return lostOn;
     }
 
     Collection<Touch> touches() {

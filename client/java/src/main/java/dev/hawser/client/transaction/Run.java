@@ -8,6 +8,9 @@ sealed interface Run {
     record Ready(
             Draft draft, Submission submission, @Nullable Object value) implements Run {}
 
+    /** The outline of a long transaction has run in the body's place. What it did is only claimed, and never sent. */
+    record Outlined(Submission submission) implements Run {}
+
     /** It has to wait for something that it read: to change, or to come out of doubt. */
     record Stopped(Draft draft) implements Run {}
 

@@ -90,6 +90,13 @@ final class Submission {
         return message.length / 10;
     }
 
+    /** Returns one of the single keys that it reads, by preference one that it also writes, or null. */
+    @Nullable
+    ShareKey someKeyRead() {
+        List<ShareKey> keys = readAndWritten.isEmpty() ? onlyRead : readAndWritten;
+        return keys.isEmpty() ? null : keys.get(0);
+    }
+
     /** Returns where the attempt was denied, or null if no key is to blame. */
     @Nullable
     ShareKey keyOf(Denial denial) {

@@ -17,6 +17,7 @@ final class Timing {
     private long stageSinceMicros;
     private int runsEnded;
     private long bodyMicros;
+    private long lastBodyMicros;
     private long longestMicros;
     private long threadWaitMicros;
 
@@ -61,6 +62,11 @@ final class Timing {
         return Math.min(calls.answerMicros(), allowedMicros / 10);
     }
 
+    /** An attempt that was sent at the last moment would turn a plain no into an unknown. One that has not waited may take that risk. */
+    boolean isTooLateToSend(boolean hasNotWaited) {
+        return hasAtMostMargins(hasNotWaited ? 0 : 1);
+    }
+
     /** Tells whether no more than so many margins are left. */
     boolean hasAtMostMargins(int margins) {
         return calls.loop.nowMicros() >= deadlineMicros - (margins == 0 ? 0 : margins * marginMicros());
@@ -71,6 +77,7 @@ final class Timing {
         long tookMicros = inStageMicros(nowMicros);
         runsEnded = runs;
         bodyMicros += inBodyMicros;
+        lastBodyMicros = inBodyMicros;
         longestMicros = Math.max(longestMicros, tookMicros);
         threadWaitMicros = Math.max(0, tookMicros - inBodyMicros);
     }
@@ -83,6 +90,10 @@ final class Timing {
     /** Returns how long the runs that have ended spent in the body. */
     long bodyMicros() {
         return bodyMicros;
+    }
+
+    long lastBodyMicros() {
+        return lastBodyMicros;
     }
 
     /** Returns how long the slowest run took, the wait for a thread included. */

@@ -1,16 +1,20 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.AbortReason;
+import dev.hawser.LongRunning;
 import dev.hawser.Outcome;
+import dev.hawser.client.ClientSettings;
 import dev.hawser.client.transaction.KeptPlaces.Place;
 import dev.hawser.client.transaction.KeptPlaces.QueueName;
 import dev.hawser.client.view.ShareHandle;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.wire.ToGateway;
-import java.util.Collections;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,12 +28,18 @@ final class Turn {
     /** A shortcut takes a short silence for a failure, so it is no way for a long upload. */
     private static final int MAX_SHORTCUT_BYTES = 64 << 10;
 
+    /** The most that a claim takes on the wire, beside its keys. */
+    private static final int CLAIM_BYTES = 12;
+
     /** What a call is mainly after on a key: to change it rather than read it, and it alone rather than a range. */
     private static final Comparator<Claim> BY_WEIGHT =
             Comparator.comparing(Claim::mode).thenComparing(claim -> claim.span() instanceof Key);
 
     private final Calls calls;
     private final Call call;
+
+    /** How long the application has said that the body takes, or 0. */
+    private final long longMicros;
 
     /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
     private final Map<Claim, ShareHandle> lostOn = new LinkedHashMap<>();
@@ -46,6 +56,7 @@ final class Turn {
     private int request;
     private long askedAtMicros;
     private long givesUpAtMicros;
+    private long limitMicros;
     private int turnsLost;
     private int requestsInDoubt;
     private boolean asked;
@@ -56,6 +67,8 @@ final class Turn {
     Turn(Calls calls, Call call) {
         this.calls = calls;
         this.call = call;
+        LongRunning said = call.options.longRunning();
+        longMicros = said == null ? 0 : Math.max(1, ClientSettings.toMicros(said.bodyTime()));
     }
 
     long rank() {
@@ -87,14 +100,14 @@ final class Turn {
         lostInView = calls.views.latest().time();
         turnsLost += usedByLastAttempt ? 1 : 0;
         usedByLastAttempt = false;
-        Set<Claim> all = new LinkedHashSet<>(Claim.of(lost.attempt));
+        List<Claim> all = Claim.of(lost.attempt);
         if (target != null) {
             int share = target.share.id();
             List<Claim> onKey = all.stream()
                     .filter(claim -> claim.share() == share && claim.span().contains(target.key))
                     .toList();
             var read = new Claim(share, target.key, Claim.Mode.READ);
-            if (lostOn.size() < calls.tuning.mostClaims()) {
+            if (lostOn.size() < mostClaims()) {
                 onKey.forEach(claim -> lostOn.put(claim, target.share));
                 if (onKey.stream().noneMatch(claim -> claim.mode() == Claim.Mode.WRITE)) {
                     // Adds share a mark with an add, and could keep the key marked for ever. A read holds them off.
@@ -105,8 +118,7 @@ final class Turn {
             takePlace(new QueueName(share, endOf(main.span()), main.mode()));
         }
         lostOn.values().removeIf(ShareHandle::isClosed);
-        all.addAll(lostOn.keySet());
-        claims = all.size() <= calls.tuning.mostClaims() ? List.copyOf(all) : widened(all);
+        claims = claimsFor(all);
     }
 
     /**
@@ -121,16 +133,16 @@ final class Turn {
         held = false;
         askedAtMicros = calls.loop.nowMicros();
         givesUpAtMicros = call.timing.deadlineMicros - marginMicros;
-        long patienceMicros = Math.max(0, givesUpAtMicros - marginMicros - askedAtMicros);
+        long patienceMicros = Math.max(0, givesUpAtMicros - marginMicros - longMicros - askedAtMicros);
         // A lease matters only when its holder stalls, so it has slack; but all who queue behind then wait it out.
         long neededMicros = ToGateway.AskTurn.SPARE_LEASE_MICROS
-                + 2 * (call.timing.longestMicros() + calls.connection.probes().roundTripMicros())
+                + Math.max(longMicros, 2 * call.timing.longestMicros())
+                + 2 * calls.connection.probes().roundTripMicros()
                 + lost.transferMicros();
-        // Losing under a turn means that the lease was too short.
-        long leaseMicros =
-                Math.min((long) Math.scalb((double) neededMicros, turnsLost), calls.tuning.longestLeaseMicros());
+        // Losing under a turn means that the lease was too short. The gateway sets the limit.
+        long leaseMicros = (long) Math.scalb((double) neededMicros, turnsLost);
         var ask = new ToGateway.AskTurn(
-                call.id, ++request, rank, leaseMicros, patienceMicros, call.options.label(), claims);
+                call.id, ++request, rank, leaseMicros, longMicros, patienceMicros, call.options.label(), claims);
         if (target != null && lost.message.length <= MAX_SHORTCUT_BYTES) {
             calls.shortcuts.ask(ask, target.share.id(), target.key);
         } else {
@@ -152,18 +164,43 @@ final class Turn {
         return held;
     }
 
-    boolean isGivenUp(long nowMicros) {
-        return nowMicros >= givesUpAtMicros;
+    boolean isLong() {
+        return longMicros > 0;
+    }
+
+    /** A queue whose calls waited to the last moment would serve only those who are too late. */
+    boolean isTooLateToWait(long nowMicros) {
+        return asked && !held ? nowMicros >= givesUpAtMicros : call.timing.hasAtMostMargins(2);
+    }
+
+    /** Returns the refusal for a call that has said that it needs more than the turn that it has been granted, or null. */
+    @Nullable
+    Ending refusalIfTooLong() {
+        return longMicros > limitMicros ? call.diagnosis.tooSlow(longMicros, limitMicros) : null;
+    }
+
+    /**
+     * Returns the refusal for a call that has just lost because it overran the longest turn that it can have, or null. One slow round
+     * trip may be chance, so the way counts against it only once it has lost a turn before.
+     */
+    @Nullable
+    Ending refusalIfOverrun(Submission lost) {
+        long wayMicros = calls.connection.probes().roundTripMicros() + lost.transferMicros();
+        long neededMicros = call.timing.lastBodyMicros() + (turnsLost > 0 ? wayMicros : 0);
+        return usedByLastAttempt && neededMicros >= limitMicros
+                ? call.diagnosis.tooSlow(neededMicros, limitMicros)
+                : null;
     }
 
     /** Tells whether the grant answers the latest request, and if so begins the turn. */
-    boolean onGranted(int grantedRequest, long grantedRank, Submission lost, @Nullable ShareKey target) {
-        if (!asked || grantedRequest != request) {
+    boolean onGranted(ToProcess.TurnGranted grant, Submission lost, @Nullable ShareKey target) {
+        if (!asked || grant.request() != request) {
             return false;
         }
         held = true;
         everGranted = true;
-        rank = grantedRank;
+        rank = grant.rank();
+        limitMicros = grant.limitMicros();
         if (target != null && calls.shortcuts.knowsHotKeys() && lost.readAndWritten.contains(target)) {
             calls.shortcuts.onGranted(target.share.id(), target.key, askedAtMicros);
         }
@@ -175,6 +212,12 @@ final class Turn {
         usedByLastAttempt = held;
         asked = false;
         held = false;
+    }
+
+    /** Ends the turn, if there is one, of a run that is known to have lost and is not sent. */
+    void onRunAbandoned() {
+        usedByLastAttempt = held;
+        end();
     }
 
     /** Forgets a request that has gone with its session. */
@@ -217,19 +260,28 @@ final class Turn {
         place = kept != null ? kept : new Place(queue, rank != 0 ? rank : lostInView, false);
     }
 
-    /** Replaces a great many claims with one range for each share and mode. */
-    private static List<Claim> widened(Set<Claim> claims) {
-        Map<List<Integer>, Claim> widest = new LinkedHashMap<>();
-        for (Claim claim : claims) {
-            widest.merge(List.of(claim.share(), claim.mode().ordinal()), claim, Turn::spanning);
-        }
-        return List.copyOf(widest.values());
+    /** Each claim costs a leader time in which it does nothing else, so a vast turn is had only after smaller ones have failed. */
+    private double mostClaims() {
+        return Math.scalb((double) Math.max(1, calls.tuning.mostClaims()), turnsLost);
     }
 
-    private static Claim spanning(Claim a, Claim b) {
-        Key from = Collections.min(List.of(a.span().from(), b.span().from()));
-        Key to = Collections.max(List.of(endOf(a.span()), endOf(b.span())));
-        return new Claim(a.share(), new KeyRange(from, to), a.mode());
+    /**
+     * Returns the claims on which the call has lost, and as many of the others as it may make and one message can carry. They are
+     * never joined into ranges, which would hold off the writers of keys that it has not touched.
+     */
+    private List<Claim> claimsFor(List<Claim> used) {
+        Set<Claim> all = new LinkedHashSet<>(used);
+        all.addAll(lostOn.keySet());
+        List<Claim> ordered = new ArrayList<>(all);
+        // The leader finds hot keys among a turn's first claims, too.
+        ordered.sort(Comparator.comparing(claim -> !lostOn.containsKey(claim)));
+        double most = lostOn.size() + mostClaims();
+        int count = 0;
+        for (long bytes = 0; count < ordered.size() && count < most && bytes < Attempt.MAX_BYTES; count++) {
+            Span span = ordered.get(count).span();
+            bytes += CLAIM_BYTES + span.from().length() + endOf(span).length();
+        }
+        return List.copyOf(ordered.subList(0, count));
     }
 
     private static Key endOf(Span span) {

@@ -254,4 +254,21 @@ class SamplesTest {
         }
         return resolution;
     }
+
+    @Test
+    void aLongTransactionSavesWhatItsBodyWritesAndNotItsOutline() throws Exception {
+        SharedMap<String, String> plans = share.map("plans", String.class);
+        hawser.run(tx -> plans.put(tx, "berth-7", "rough"));
+
+        TransactionOptions replan = TransactionOptions.labelled("replan")
+                .longRunning(Duration.ofSeconds(5), tx -> plans.put(tx, "berth-7", plans.require(tx, "berth-7")));
+
+        hawser.run(replan, tx -> plans.put(tx, "berth-7", optimize(plans.require(tx, "berth-7"))));
+
+        assertThat(plans.require(hawser.snapshot(), "berth-7")).isEqualTo("rough, and then polished");
+    }
+
+    private static String optimize(String plan) {
+        return plan + ", and then polished";
+    }
 }

@@ -109,10 +109,18 @@ public sealed interface ToGateway extends Message {
      *
      * @param request rises with each turn that the id asks for
      * @param leaseMicros how long the process needs, from the gateway's grant until its attempt gets there
+     * @param longMicros how long its body takes if the application has said that it is long, or else 0
      * @param patienceMicros how long it can wait behind others. If its turn has not come by then, it gets no answer
      */
     record AskTurn(
-            TxId id, int request, long rank, long leaseMicros, long patienceMicros, String label, List<Claim> claims)
+            TxId id,
+            int request,
+            long rank,
+            long leaseMicros,
+            long longMicros,
+            long patienceMicros,
+            String label,
+            List<Claim> claims)
             implements ToGateway {
         /** What a lease should have to spare, on top of twice what the process expects to need.  */
         public static final long SPARE_LEASE_MICROS = Micros.ofMillis(10);
@@ -123,6 +131,7 @@ public sealed interface ToGateway extends Message {
             out.writeVarint(request)
                     .writeVarint(rank)
                     .writeVarint(leaseMicros)
+                    .writeVarint(longMicros)
                     .writeVarint(patienceMicros)
                     .writeString(label)
                     .writeList(claims, Claim::write);
@@ -260,6 +269,7 @@ public sealed interface ToGateway extends Message {
                 new AskTurn(
                         TxId.read(in),
                         in.readInt(),
+                        in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),

@@ -132,12 +132,16 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    /** The turn has begun, and the frames sent so far hold the latest writes to all that it claims. */
-    record TurnGranted(TxId id, int request, long rank) implements ToProcess {
+    /**
+     * The turn has begun, and the frames sent so far hold the latest writes to all that it claims.
+     *
+     * @param limitMicros the longest that such a turn may last, whatever lease it has asked for
+     */
+    record TurnGranted(TxId id, int request, long rank, long limitMicros) implements ToProcess {
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(11));
-            out.writeVarint(request).writeVarint(rank);
+            out.writeVarint(request).writeVarint(rank).writeVarint(limitMicros);
         }
     }
 
@@ -273,7 +277,7 @@ public sealed interface ToProcess extends Message {
             case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint());
             case 9 -> new Denied(TxId.read(in), in.readInt(), in.readVarint(), Denial.read(in));
             case 10 -> new Refused(TxId.read(in), in.readInt(), Problem.read(in));
-            case 11 -> new TurnGranted(TxId.read(in), in.readInt(), in.readVarint());
+            case 11 -> new TurnGranted(TxId.read(in), in.readInt(), in.readVarint(), in.readVarint());
             case 12 -> new Resolved(in.readInt(), in.readEnum(Resolution.values()), in.readVarint());
             case 13 -> new Pulse(in.readVarint(), in.readVarint(), in.readList(ByteReader::readInt));
             case 14 -> new AdminReply(in.readInt(), in.readString());

@@ -82,7 +82,7 @@ class WireVectorsTest {
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
-        messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 100, "move", claims));
+        messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
         messages.put("resolve", new ToGateway.Resolve(3, ID));
         messages.put("probe", new ToGateway.Probe(128));
@@ -145,7 +145,7 @@ class WireVectorsTest {
         messages.put("committed", new ToProcess.Committed(ID, 2, TIME));
         messages.put("denied", new ToProcess.Denied(ID, 2, 900, new Denial(Denial.Reason.IMPOSSIBLE_TIME, 7, KEY)));
         messages.put("refused", new ToProcess.Refused(ID, 2, PROBLEM));
-        messages.put("turnGranted", new ToProcess.TurnGranted(ID, 2, Long.MAX_VALUE));
+        messages.put("turnGranted", new ToProcess.TurnGranted(ID, 2, Long.MAX_VALUE, 1_000_000));
         messages.put("resolved", new ToProcess.Resolved(3, ToProcess.Resolution.EXPIRED, 0));
         messages.put("pulse", new ToProcess.Pulse(128, TIME, List.of(300)));
         messages.put("adminReply", new ToProcess.AdminReply(4, "{}"));

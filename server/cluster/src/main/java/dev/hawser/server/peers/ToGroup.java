@@ -77,8 +77,8 @@ public sealed interface ToGroup extends Message {
      * Queues for a turn on this group's claims, or keeps the place: it lapses unless repeated within a second. The
      * answer is {@code TurnReady}. The id's next attempt ends the turn here.
      *
-     * @param leaseMicros how long the process needs once it has the turn; or 0 if the turn is in several groups, as
-     *     only the lane can then tell when it has begun
+     * @param leaseMicros how long the process needs once it has the turn
+     * @param limitMicros the longest that the turn may last, with all that the leader adds for the way
      * @param patienceMicros how long it may wait behind others, from when the leader first hears of it
      */
     record QueueForTurn(
@@ -86,15 +86,28 @@ public sealed interface ToGroup extends Message {
             TxId id,
             int request,
             long rank,
+            Scope scope,
             long leaseMicros,
+            long limitMicros,
             long patienceMicros,
             String label,
             List<Claim> claims)
             implements ToGroup {
+        /** Which groups a turn is in, and so who ends it when its lease is up. */
+        public enum Scope {
+            /** This group alone, whose leader keeps the lease. */
+            ONE_GROUP,
+            /** Others too. The lane keeps the lease, as only it can tell when the turn has begun. */
+            SEVERAL_GROUPS,
+            /** The same, but one of the others has put it off and now holds keys for it. It is not put off again. */
+            RESUMED
+        }
+
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(5).writeVarint(lane));
-            out.writeVarint(request).writeVarint(rank).writeVarint(leaseMicros).writeVarint(patienceMicros);
+            out.writeVarint(request).writeVarint(rank).writeEnum(scope);
+            out.writeVarint(leaseMicros).writeVarint(limitMicros).writeVarint(patienceMicros);
             out.writeString(label).writeList(claims, Claim::write);
         }
     }
@@ -184,6 +197,8 @@ public sealed interface ToGroup extends Message {
                         in.readInt(),
                         TxId.read(in),
                         in.readInt(),
+                        in.readVarint(),
+                        in.readEnum(QueueForTurn.Scope.values()),
                         in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),

@@ -43,6 +43,24 @@ public sealed interface ToLane extends Message {
         }
     }
 
+    /** The turn is slow, and waits for a rest in this group to end. Until it is ready here, it should hold no keys elsewhere. */
+    record TurnPutOff(TxId id, int request, int group) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(7));
+            out.writeVarint(request).writeVarint(group);
+        }
+    }
+
+    /** The lease of a turn in one group has run out. */
+    record TurnOver(TxId id, int request) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(8));
+            out.writeVarint(request);
+        }
+    }
+
     /** Goes ahead of a {@link TurnReady}, for each key that the turn writes and that has often been handed on lately. */
     record HotKey(TxId id, int share, Key key) implements ToLane {
         @Override
@@ -83,6 +101,8 @@ public sealed interface ToLane extends Message {
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             case 6 ->
                 new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readLong());
+            case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
+            case 8 -> new TurnOver(TxId.read(in), in.readInt());
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
  *     the net change and not a fresh copy
  * @param idleShareMicros how long the copy of a share is kept after its last session has gone
  * @param silenceMicros how long a session may go without sending anything or taking any of what waits for it
+ * @param turnMicros the longest that one turn may keep others waiting
+ * @param longTurnMicros the same for a transaction that has said that it is long
  * @param affinity how processes are spread over the gateways
  * @param maxSessions how many sessions the gateway serves
  * @param commitsPerSession how many commits of one session may be in flight
@@ -28,6 +30,8 @@ public record GatewaySettings(
         long deleteRetentionMicros,
         long idleShareMicros,
         long silenceMicros,
+        long turnMicros,
+        long longTurnMicros,
         AffinitySettings affinity,
         int maxSessions,
         int commitsPerSession,
@@ -40,6 +44,8 @@ public record GatewaySettings(
             1L << 30,
             Micros.ofSeconds(60),
             Micros.ofSeconds(60),
+            Micros.ofSeconds(10),
+            Micros.ofSeconds(1),
             Micros.ofSeconds(10),
             AffinitySettings.DEFAULT,
             20_000,
@@ -65,6 +71,13 @@ public record GatewaySettings(
         return with(draft -> {
             draft.deleteRetentionMicros = deleteMicros;
             draft.idleShareMicros = idleMicros;
+        });
+    }
+
+    public GatewaySettings withTurns(long usualMicros, long longMicros) {
+        return with(draft -> {
+            draft.turnMicros = usualMicros;
+            draft.longTurnMicros = longMicros;
         });
     }
 
@@ -99,6 +112,8 @@ public record GatewaySettings(
         long deleteRetentionMicros = deleteRetentionMicros();
         long idleShareMicros = idleShareMicros();
         long silenceMicros = silenceMicros();
+        long turnMicros = turnMicros();
+        long longTurnMicros = longTurnMicros();
         AffinitySettings affinity = affinity();
         int maxSessions = maxSessions();
         int commitsPerSession = commitsPerSession();
@@ -113,6 +128,8 @@ public record GatewaySettings(
                     deleteRetentionMicros,
                     idleShareMicros,
                     silenceMicros,
+                    turnMicros,
+                    longTurnMicros,
                     affinity,
                     maxSessions,
                     commitsPerSession,

@@ -83,7 +83,7 @@ class AccessTest {
         clerk.say(
                 new Submit(scene.attempt(foreign, scene.yard)),
                 new ToGateway.Resolve(2, foreign),
-                new ToGateway.AskTurn(foreign, 1, 0, 1_000, 1_000, "", claims));
+                new ToGateway.AskTurn(foreign, 1, 0, 1_000, 0, 1_000, "", claims));
         assertThat(refusal()).isEqualTo(Code.FORBIDDEN);
         assertThat(failure()).isEqualTo(Code.FORBIDDEN);
         assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();

@@ -112,7 +112,8 @@ class ShortcutSessionTest {
     private TxId ask(ScriptedProcess asker) {
         TxId id = scene.newId(0);
         var claim = new Claim(yard.id(), HOT, Claim.Mode.WRITE);
-        asker.say(new ToGateway.AskTurn(id, 1, 0, Micros.ofSeconds(1), Micros.ofSeconds(10), "test", List.of(claim)));
+        asker.say(
+                new ToGateway.AskTurn(id, 1, 0, Micros.ofSeconds(1), 0, Micros.ofSeconds(10), "test", List.of(claim)));
         return id;
     }
 }

@@ -99,8 +99,41 @@ class TurnTakingTest {
     }
 
     @Test
-    void aStalledHolderLosesItsTurnWhenTheLeaseRunsOut() {
+    void aTurnInOneGroupEndsWhenItsLeaderSaysSo() {
         TxId id = ask(process, 0, yard);
+        ready(scene.first, id, 0);
+        assertThat(scene.first.take(QueueForTurn.class)).allMatch(request -> request.limitMicros() == LEASE_MICROS);
+
+        scene.first.tell(new ToLane.TurnOver(id, 1));
+
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
+        assertThat(scene.report().turns()).isZero();
+    }
+
+    @Test
+    void aTurnThatOneGroupHasPutOffHoldsNoKeysInAnother() {
+        TxId id = ask(process, 0, yard, berth);
+        ready(scene.second, id, 0);
+        scene.second.take(QueueForTurn.class);
+
+        scene.first.tell(new ToLane.TurnPutOff(id, 1, scene.first.group));
+        scene.runMillis(700);
+        assertThat(scene.second.take(LeaveTurn.class)).hasSize(1);
+        assertThat(scene.second.take(QueueForTurn.class)).isEmpty();
+
+        ready(scene.first, id, 0);
+        assertThat(scene.second.take(QueueForTurn.class))
+                .extracting(QueueForTurn::scope)
+                .containsExactly(QueueForTurn.Scope.RESUMED);
+        assertThat(process.take(TurnGranted.class)).isEmpty();
+        ready(scene.second, id, 0);
+        process.takeOne(TurnGranted.class);
+    }
+
+    @Test
+    void aStalledHolderInSeveralGroupsLosesItsTurnWhenTheLeaseRunsOut() {
+        TxId id = ask(process, 0, yard, berth);
+        ready(scene.second, id, 0);
         scene.runMillis(3_000);
         ready(scene.first, id, 0);
         scene.runMillis(999);
@@ -152,8 +185,13 @@ class TurnTakingTest {
         scene.identities.put(
                 "reader", new Identity("reader", 5, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
         ScriptedProcess reader = scene.processAs("reader", yard);
-        ready(scene.first, ask(reader, 5, yard), 0);
-        scene.runMillis(510);
+        TxId id = ask(reader, 5, yard);
+        ready(scene.first, id, 0);
+        assertThat(scene.first.take(QueueForTurn.class))
+                .extracting(QueueForTurn::limitMicros)
+                .containsExactly(Micros.ofMillis(500));
+        scene.runMillis(500);
+        scene.first.tell(new ToLane.TurnOver(id, 1));
         assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
 
         scene.first.take(QueueForTurn.class);
@@ -184,7 +222,7 @@ class TurnTakingTest {
     /** Asks for a turn at a rank, and returns the rank that the leader hears. */
     private long claimRank(ScriptedProcess asker, TxId id, long rank) {
         var claims = List.of(new Claim(yard.id(), Key.of("k"), Claim.Mode.READ));
-        asker.say(new ToGateway.AskTurn(id, 1, rank, LEASE_MICROS, Micros.ofSeconds(10), "test", claims));
+        asker.say(new ToGateway.AskTurn(id, 1, rank, LEASE_MICROS, 0, Micros.ofSeconds(10), "test", claims));
         return scene.first.take(QueueForTurn.class).stream()
                 .filter(request -> request.id().equals(id))
                 .findAny()
@@ -200,7 +238,7 @@ class TurnTakingTest {
         List<Claim> claims = Arrays.stream(shares)
                 .map(share -> new Claim(share.id(), Key.of("k"), Claim.Mode.READ))
                 .toList();
-        asker.say(new ToGateway.AskTurn(id, 1, 0, LEASE_MICROS, Micros.ofSeconds(10), "test", claims));
+        asker.say(new ToGateway.AskTurn(id, 1, 0, LEASE_MICROS, 0, Micros.ofSeconds(10), "test", claims));
         return id;
     }
 

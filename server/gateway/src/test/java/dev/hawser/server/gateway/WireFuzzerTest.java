@@ -43,7 +43,7 @@ class WireFuzzerTest {
     private static final List<ToGateway> CONVERSATION = List.of(
             new ToGateway.Open(2, List.of("gate", "new"), true),
             new ToGateway.Probe(1),
-            new ToGateway.AskTurn(ID, 1, 0, 1_000, 5_000, "label", Claim.of(ATTEMPT)),
+            new ToGateway.AskTurn(ID, 1, 0, 1_000, 0, 5_000, "label", Claim.of(ATTEMPT)),
             new ToGateway.Submit(ATTEMPT),
             new ToGateway.EndTurn(ID),
             new ToGateway.Resolve(3, ID),

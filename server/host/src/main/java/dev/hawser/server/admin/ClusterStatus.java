@@ -26,6 +26,7 @@ public record ClusterStatus(
         List<GroupStatus> groups,
         List<CommitInDoubt> inDoubt,
         List<HotObject> hottest,
+        List<SlowHolder> slowHolders,
         List<SlowSubscriber> slowest) {
 
     /** A server. If it did not answer, it is not up, and its figures are 0. */
@@ -92,6 +93,9 @@ public record ClusterStatus(
 
     /** An object over which transactions have lost lately, with the label of one of them. In JSON the key is in Base64. */
     public record HotObject(String share, Key key, long losses, String label) {}
+
+    /** A turn that keeps quicker transactions from an object, or has just done so, and the gateway of its process. */
+    public record SlowHolder(String share, Key key, String label, int gateway, long heldMicros) {}
 
     /** A session that is behind its gateway. */
     public record SlowSubscriber(int gateway, GatewayReport.Subscriber subscriber) {}

@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
 import dev.hawser.server.admin.ClusterStatus.HotObject;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
+import dev.hawser.server.admin.ClusterStatus.SlowHolder;
 import dev.hawser.server.admin.ClusterStatus.SlowSubscriber;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
@@ -28,6 +29,9 @@ final class StatusDigest {
     private static final int LISTED_DOUBTS = 100;
     /** The alert for a slow subscriber has the same limit. */
     private static final long FAR_BEHIND_MICROS = Micros.ofSeconds(10);
+
+    /** A slow holder is always listed, but one that is merely distant needs no operator. */
+    private static final long TROUBLESOME_TURN_MICROS = Micros.ofMillis(500);
 
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
@@ -57,6 +61,7 @@ final class StatusDigest {
                 groups.stream().map(group -> group.status(directory.shares())).toList(),
                 inDoubt(),
                 hottest(),
+                slowHolders(),
                 slowest());
     }
 
@@ -118,6 +123,15 @@ final class StatusDigest {
                                         subscriber.lagMicros() / Micros.ofSeconds(1)));
             }
         }
+        for (SlowHolder holder : slowHolders()) {
+            if (holder.heldMicros() >= TROUBLESOME_TURN_MICROS) {
+                problems.add(
+                        ("a slow holder, transaction '%s' at gateway %d, has kept others from an object in share '%s'"
+                                        + " for %d ms. Make its body quicker, or let it work on objects of its own")
+                                .formatted(
+                                        holder.label(), holder.gateway(), holder.share(), holder.heldMicros() / 1_000));
+            }
+        }
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }
@@ -176,15 +190,25 @@ final class StatusDigest {
         for (GroupView group : groups) {
             for (GroupReport.HotObject object :
                     group.leadersReport().map(GroupReport::hottest).orElse(List.of())) {
-                ShareEntry share = directory.shares().get(object.share());
-                found.add(new HotObject(
-                        share == null ? "#" + object.share() : share.name(),
-                        object.key(),
-                        object.losses(),
-                        object.label()));
+                found.add(new HotObject(nameOf(object.share()), object.key(), object.losses(), object.label()));
             }
         }
         return highest(found, HotObject::losses, LISTED);
+    }
+
+    private List<SlowHolder> slowHolders() {
+        List<SlowHolder> found = groups.stream()
+                .flatMap(group -> group.leadersReport().stream())
+                .flatMap(report -> report.slowHolders().stream())
+                .map(holder -> new SlowHolder(
+                        nameOf(holder.share()), holder.key(), holder.label(), holder.gateway(), holder.heldMicros()))
+                .toList();
+        return highest(found, SlowHolder::heldMicros, LISTED);
+    }
+
+    private String nameOf(int share) {
+        ShareEntry entry = directory.shares().get(share);
+        return entry == null ? "#" + share : entry.name();
     }
 
     private List<SlowSubscriber> slowest() {

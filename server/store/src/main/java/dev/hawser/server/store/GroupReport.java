@@ -11,6 +11,7 @@ import java.util.List;
  * @param denials the noes that this server has applied since it started
  * @param undecided the attempts that have been in doubt for a noticeable time, oldest first, up to a limit
  * @param hottest known to the leader only
+ * @param slowHolders likewise
  */
 public record GroupReport(
         long last,
@@ -20,11 +21,15 @@ public record GroupReport(
         long commits,
         long denials,
         List<InDoubt> undecided,
-        List<HotObject> hottest) {
+        List<HotObject> hottest,
+        List<SlowHolder> slowHolders) {
 
     /** An attempt that waits for the votes of other groups. */
     public record InDoubt(TxId id, List<Integer> groups, long ageMicros, boolean parked) {}
 
     /** An object that transactions have lately lost on, with the label of one of them. */
     public record HotObject(int share, Key key, long losses, String label) {}
+
+    /** A turn that keeps quicker transactions from an object, or has just done so, and the gateway of its process. */
+    public record SlowHolder(int share, Key key, String label, int gateway, long heldMicros) {}
 }

@@ -114,7 +114,8 @@ public final class StoreGroup {
                 commits,
                 denials,
                 inDoubt,
-                hottest);
+                hottest,
+                leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT));
     }
 
     public void close() {

@@ -28,7 +28,6 @@ final class ClientTunings {
                 /* fewTries= */ dice.oneOf(0, 4, 100),
                 /* cheapBodyMicros= */ dice.oneOf(0, 20_000, Integer.MAX_VALUE),
                 /* rerunsPerCommit= */ dice.oneOf(0, 2, 1_000),
-                /* mostClaims= */ dice.oneOf(0, 2, 512),
-                /* longestLeaseMicros= */ dice.scaled(Micros.ofMillis(1), Micros.ofSeconds(30)));
+                /* mostClaims= */ dice.oneOf(0, 2, 512));
     }
 }

@@ -35,6 +35,7 @@ final class ServerTunings {
                 .withAffinity(new AffinitySettings(
                         anyTime(dice), dice.between(0, 100) / 100.0, dice.oneOf(0, 1, 1_000), anyTime(dice)))
                 .withTailBudget(dice.scaled(1, 1 << 30))
+                .withTurns(anyTime(dice), anyTime(dice))
                 .withRetentions(anyTime(dice), anyTime(dice));
     }
 

@@ -67,6 +67,24 @@ public record Shape(
                 replication);
     }
 
+    /** Returns the same cluster with other settings for its gateways. */
+    public Shape with(GatewaySettings settings) {
+        return new Shape(
+                replicas,
+                stores,
+                gatewaysApart,
+                zones,
+                groups,
+                loops,
+                latencyMicros,
+                diskLagMicros,
+                clockTickMicros,
+                congestedBytes,
+                store,
+                settings,
+                replication);
+    }
+
     /** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */
     public static Shape draw(Dice dice) {
         int replicas = dice.oneOf(1, 3, 3, 3, 3, 5);

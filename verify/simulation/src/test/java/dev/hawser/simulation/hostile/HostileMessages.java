@@ -155,7 +155,8 @@ final class HostileMessages {
     private ToGateway askTurn() {
         List<Claim> claims = some(() -> new Claim(dice.pick(shares), span(), dice.pick(List.of(Claim.Mode.values()))));
         long leaseMicros = rarely((long) dice.between(0, 20_000), this::anyTime);
-        return new ToGateway.AskTurn(id(), anyInt(), anyTime(), leaseMicros, anyTime(), text(), claims);
+        return new ToGateway.AskTurn(
+                id(), anyInt(), anyTime(), leaseMicros, rarely(0L, this::anyTime), anyTime(), text(), claims);
     }
 
     private Attempt attempt() {

@@ -48,7 +48,7 @@ class NobodyStarvesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {100, 3_000})
+    @ValueSource(ints = {100, 900})
     void aSlowBodyCommitsAtItsSecondAttempt(int bodyMillis) {
         startStorm();
         outsider.repeat("slow", (writer, tx) -> {

@@ -54,9 +54,13 @@ final class Writer {
 
     /** Keeps one more transaction in flight, until the writer is stopped. */
     void repeat(String label, Consumer<Transaction> body) {
+        repeat(TransactionOptions.labelled(label), body);
+    }
+
+    void repeat(TransactionOptions options, Consumer<Transaction> body) {
         long startMicros = timeline.nowMicros();
         inFlight++;
-        client.when(client.hawser().runAsync(TransactionOptions.labelled(label), body), (outcome, failure) -> {
+        client.when(client.hawser().runAsync(options, body), (outcome, failure) -> {
             inFlight--;
             if (!(outcome instanceof Outcome.Committed<?> committed)) {
                 throw new Violation(client + " did not commit: " + (outcome == null ? failure : outcome));
@@ -66,7 +70,7 @@ final class Writer {
             mostAttempts = Math.max(mostAttempts, committed.attempts());
             longestWaitMicros = Math.max(longestWaitMicros, timeline.nowMicros() - startMicros);
             if (!stopped) {
-                repeat(label, body);
+                repeat(options, body);
             }
         });
     }

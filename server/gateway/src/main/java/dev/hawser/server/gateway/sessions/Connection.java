@@ -208,7 +208,7 @@ final class Connection implements Link.Listener {
             dismiss(new Problem(Code.TRY_ELSEWHERE, "the session has been silent for too long"));
         } else if (session != null) {
             if (isSilent()) {
-                session.endTurns();
+                session.onSilence();
             }
             tellOfGateways();
             session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);

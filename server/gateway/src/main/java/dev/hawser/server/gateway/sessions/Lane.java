@@ -72,7 +72,7 @@ public final class Lane {
         this.courier = new Courier(shared.paths, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
-        var turns = new Turns(routes, counts, shared.memory);
+        var turns = new Turns(shared.settings, routes, counts, shared.memory);
         this.services = new Services(
                 shared.settings,
                 shared.reception,
@@ -149,6 +149,10 @@ public final class Lane {
             services.turns().onHotKey(hot.id(), hint, server == courier.self());
         } else if (message instanceof ToLane.TurnIsNext next) {
             services.turns().take(next);
+        } else if (message instanceof ToLane.TurnPutOff putOff) {
+            services.turns().take(putOff);
+        } else if (message instanceof ToLane.TurnOver over) {
+            services.turns().take(over);
         } else if (message instanceof ToLane.Fenced fenced) {
             services.resolver().take(fenced);
         }

@@ -229,11 +229,11 @@ final class Session implements Caller {
         closed = true;
         referrals.close();
         frames.close();
-        endTurns();
+        services.turns().endAll(turnTaker);
     }
 
-    void endTurns() {
-        services.turns().endAll(turnTaker);
+    void onSilence() {
+        services.turns().onSilence(turnTaker);
     }
 
     @Override

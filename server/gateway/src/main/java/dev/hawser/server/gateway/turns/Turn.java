@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToGroup.QueueForTurn.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One request for a turn: it is queued, then ready in every group, then granted, and at last it ends. */
+/**
+ * One request for a turn: it is queued, then ready in every group, then granted with a frame, and at last it ends. Leaders decide the
+ * order, and the lease of a turn in one group. The lane keeps the lease only of a turn in several.
+ */
 final class Turn {
     private static final long REPEAT_MICROS = Micros.ofMillis(300);
-
-    /** Others wait while a ready turn waits for its frame, which a stuck view or a slow link can hold up for good. */
-    private static final long FRAME_PATIENCE_MICROS = Micros.ofSeconds(1);
 
     /** How long after its patience a turn still waits for a leader's word that may be on its way. */
     private static final long LAST_READY_MICROS = Micros.ofMillis(250);
@@ -40,6 +42,13 @@ final class Turn {
     private final Consumer<Turn> onEnd;
     private final Map<Integer, Encoded> requests = new TreeMap<>();
     private final Set<Integer> notReady = new TreeSet<>();
+    private final boolean isLong;
+    private Scope scope;
+
+    /** The group that has put it off. Until it is ready there, it queues in no other. */
+    private @Nullable Integer putOffIn;
+
+    private boolean isOver;
     private long readyTime;
     private long askedAtMicros;
     private long readyAtMicros;
@@ -55,6 +64,7 @@ final class Turn {
     /**
      * What the gateway allows the turn.
      *
+     * @param limitMicros the longest that it may keep others waiting, the wait for its frame included
      * @param bytes the size of its request
      * @param heldBytes what it has taken of its session's budget
      * @param asReader whether it claims keys of a share that its identity may only read
@@ -62,6 +72,7 @@ final class Turn {
     record Terms(
             long rank,
             long leaseMicros,
+            long limitMicros,
             long waitsUntilMicros,
             String label,
             int bytes,
@@ -84,6 +95,8 @@ final class Turn {
         this.terms = terms;
         this.claimsByGroup = claimsByGroup;
         this.onEnd = onEnd;
+        isLong = ask.longMicros() > 0;
+        scope = claimsByGroup.size() == 1 ? Scope.ONE_GROUP : Scope.SEVERAL_GROUPS;
     }
 
     void queue() {
@@ -98,17 +111,30 @@ final class Turn {
     }
 
     private void encodeRequest(int group) {
-        long leaseMicros = claimsByGroup.size() == 1 ? terms.leaseMicros : 0;
         long patienceMicros = Math.max(0, terms.waitsUntilMicros - routes.loop().nowMicros());
         List<Claim> claims = Objects.requireNonNull(claimsByGroup.get(group));
         var message = new ToGroup.QueueForTurn(
-                routes.lane(), id, request, terms.rank, leaseMicros, patienceMicros, terms.label, claims);
+                routes.lane(),
+                id,
+                request,
+                terms.rank,
+                scope,
+                terms.leaseMicros,
+                terms.limitMicros,
+                patienceMicros,
+                terms.label,
+                claims);
         requests.put(group, Encoded.of(message, terms.bytes / claimsByGroup.size() + 16));
     }
 
     void ready(int group, long time) {
-        if (!notReady.remove(group)) {
+        if (!queuesIn(group) || !notReady.remove(group)) {
             return;
+        }
+        if (putOffIn != null) {
+            putOffIn = null;
+            scope = Scope.RESUMED;
+            notReady.forEach(this::askAnew);
         }
         readyTime = Math.max(readyTime, time);
         if (notReady.isEmpty()) {
@@ -119,12 +145,44 @@ final class Turn {
         }
     }
 
+    /** Lets go of the other groups' keys, which would else lie idle for as long as this group's rest lasts. */
+    void putOff(int group) {
+        if (putOffIn == null && notReady.contains(group)) {
+            putOffIn = group;
+            notReady.addAll(requests.keySet());
+            notReady.stream()
+                    .filter(other -> other != group)
+                    .forEach(other -> routes.send(other, new ToGroup.LeaveTurn(id, request)));
+        }
+    }
+
+    private boolean queuesIn(int group) {
+        return putOffIn == null ? requests.containsKey(group) : putOffIn == group;
+    }
+
+    /** Takes the leader's word that the lease has run out. A frame that is awaited is still worth having, as a late holder may yet win. */
+    void over() {
+        isOver = true;
+        if (granted || !notReady.isEmpty()) {
+            forfeit();
+        }
+    }
+
+    boolean isLongAndGranted() {
+        return isLong && granted;
+    }
+
     private void grant() {
         if (waitsForOtherGroups) {
             reportWait(routes.loop().nowMicros() - readyAtMicros);
         }
         announce();
-        lease = routes.loop().schedule(terms.leaseMicros, this::leave);
+        if (isOver) {
+            leave();
+        } else if (scope != Scope.ONE_GROUP) {
+            long leftMicros = readyAtMicros + terms.limitMicros - routes.loop().nowMicros();
+            lease = routes.loop().schedule(Math.max(0, Math.min(terms.leaseMicros, leftMicros)), this::leave);
+        }
     }
 
     /** Notes that the leader has called one of the turn's keys hot. */
@@ -144,17 +202,21 @@ final class Turn {
         granted = true;
         counts.turnsGranted++;
         routes.trace().enter(id, Trace.Stage.GATEWAY_HOLDER);
-        taker.caller.send(new TurnGranted(id, request, terms.rank));
+        taker.caller.send(new TurnGranted(id, request, terms.rank, terms.limitMicros));
     }
 
     void leaderChanged(int group) {
-        if (requests.containsKey(group)) {
+        if (queuesIn(group)) {
             if (!notReady.isEmpty()) {
                 notReady.add(group);
             }
-            encodeRequest(group);
-            routes.send(group, Objects.requireNonNull(requests.get(group)));
+            askAnew(group);
         }
+    }
+
+    private void askAnew(int group) {
+        encodeRequest(group);
+        routes.send(group, Objects.requireNonNull(requests.get(group)));
     }
 
     void tick(long nowMicros) {
@@ -172,15 +234,16 @@ final class Turn {
     private void repeat(long nowMicros) {
         askedAtMicros = nowMicros;
         requests.forEach((group, message) -> {
-            if (nowMicros < terms.waitsUntilMicros || !notReady.contains(group)) {
+            if (queuesIn(group) && (nowMicros < terms.waitsUntilMicros || !notReady.contains(group))) {
                 routes.send(group, message);
             }
         });
     }
 
+    /** A view that is stuck, or a slow link, can hold a frame up for good. */
     private boolean isHopeless(long nowMicros) {
         return notReady.isEmpty()
-                ? nowMicros - readyAtMicros >= FRAME_PATIENCE_MICROS
+                ? nowMicros - readyAtMicros >= terms.limitMicros
                 : notReady.stream().anyMatch(routes::isUnreachable);
     }
 

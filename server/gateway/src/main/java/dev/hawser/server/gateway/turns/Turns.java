@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.TurnGranted;
+import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The turns of one lane. Turns are only advice, so one that cannot be queued for is granted at once and holds nothing:
@@ -34,16 +36,16 @@ public final class Turns {
     private static final int HELD_BYTES_PER_CLAIM = 256;
 
     private static final int MAX_LABEL_CHARS = 200;
-    private static final long MAX_LEASE_MICROS = Micros.ofSeconds(10);
     private static final long MAX_PATIENCE_MICROS = Micros.ofSeconds(365L * 24 * 3600);
-    private static final long MAX_READER_LEASE_MICROS = Micros.ofMillis(500);
 
+    private final GatewaySettings settings;
     private final Routes routes;
     private final Counts counts;
     private final Budget budget;
     private final Map<TxId, Turn> turns = new LinkedHashMap<>();
 
-    public Turns(Routes routes, Counts counts, MemoryBudget memory) {
+    public Turns(GatewaySettings settings, Routes routes, Counts counts, MemoryBudget memory) {
+        this.settings = settings;
         this.budget = new Budget(MAX_TURNS, MAX_TURNS_PER_SESSION, memory);
         this.routes = routes;
         this.counts = counts;
@@ -61,12 +63,26 @@ public final class Turns {
     public void ask(TurnTaker taker, AskTurn ask, int bytes) {
         long now = routes.clock().now();
         long rank = Ranks.admit(ask.rank(), now);
-        if (ask.id().owner() != taker.caller.identity().owner() || !queue(taker, ask, bytes, rank)) {
-            taker.caller.send(new TurnGranted(ask.id(), ask.request(), rank));
+        boolean asReader = ask.claims().stream()
+                .map(claim -> taker.caller.share(claim.share()))
+                .anyMatch(share -> share != null && !share.writable());
+        long limitMicros = limitFor(ask, asReader);
+        if (ask.id().owner() != taker.caller.identity().owner()
+                || ask.longMicros() > limitMicros
+                || !queue(taker, ask, bytes, rank, asReader)) {
+            taker.caller.send(new TurnGranted(ask.id(), ask.request(), rank, limitMicros));
         }
     }
 
-    private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank) {
+    /** The right to read must not be a way to keep writers out, so a reader gets half a turn, whatever it says. */
+    private long limitFor(AskTurn ask, boolean asReader) {
+        if (asReader) {
+            return settings.turnMicros() / 2;
+        }
+        return ask.longMicros() > 0 ? settings.longTurnMicros() : settings.turnMicros();
+    }
+
+    private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank, boolean asReader) {
         Turn earlier = turns.get(ask.id());
         if (earlier != null && earlier.taker == taker) {
             earlier.leave();
@@ -75,13 +91,11 @@ public final class Turns {
             earlier.forfeit();
         }
         Map<Integer, List<Claim>> claimsByGroup = new TreeMap<>();
-        boolean asReader = false;
         for (Claim claim : Claim.withoutOverlaps(ask.claims())) {
             OpenShare share = taker.caller.share(claim.share());
             if (share == null || (!share.writable() && claim.mode() != Claim.Mode.READ)) {
                 return false;
             }
-            asReader |= !share.writable();
             claimsByGroup
                     .computeIfAbsent(share.group(), unused -> new ArrayList<>())
                     .add(claim);
@@ -92,10 +106,11 @@ public final class Turns {
                 || !taker.account.tryTake(heldBytes)) {
             return false;
         }
-        long leaseMicros = Math.min(ask.leaseMicros(), asReader ? MAX_READER_LEASE_MICROS : MAX_LEASE_MICROS);
+        long limitMicros = limitFor(ask, asReader);
+        long leaseMicros = Math.min(ask.leaseMicros(), limitMicros);
         long untilMicros = routes.loop().nowMicros() + Math.min(ask.patienceMicros(), MAX_PATIENCE_MICROS);
         String label = ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS));
-        var terms = new Turn.Terms(rank, leaseMicros, untilMicros, label, bytes, heldBytes, asReader);
+        var terms = new Turn.Terms(rank, leaseMicros, limitMicros, untilMicros, label, bytes, heldBytes, asReader);
         var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> turns.remove(ended.id));
         turns.put(ask.id(), turn);
         turn.queue();
@@ -117,10 +132,22 @@ public final class Turns {
         return turn != null && turn.taker.caller.equals(caller) ? turn.spend(groups) : () -> {};
     }
 
-    /** Ends the turns of a session that has closed or fallen silent. */
+    /** Ends the turns of a session that has closed. */
     public void endAll(TurnTaker taker) {
+        forfeit(taker, turn -> true);
+    }
+
+    /** Ends the turns of a session that has fallen silent, but for long ones that have begun: in JavaScript a body silences its process. */
+    public void onSilence(TurnTaker taker) {
+        forfeit(taker, turn -> !turn.isLongAndGranted());
+    }
+
+    private void forfeit(TurnTaker taker, Predicate<Turn> which) {
         if (!taker.account.isEmpty()) {
-            turns.values().stream().filter(turn -> turn.taker == taker).toList().forEach(Turn::forfeit);
+            turns.values().stream()
+                    .filter(turn -> turn.taker == taker && which.test(turn))
+                    .toList()
+                    .forEach(Turn::forfeit);
         }
     }
 
@@ -151,6 +178,20 @@ public final class Turns {
         Turn turn = turns.get(ready.id());
         if (turn != null && turn.request == ready.request()) {
             turn.ready(ready.group(), ready.time());
+        }
+    }
+
+    public void take(ToLane.TurnPutOff putOff) {
+        Turn turn = turns.get(putOff.id());
+        if (turn != null && turn.request == putOff.request()) {
+            turn.putOff(putOff.group());
+        }
+    }
+
+    public void take(ToLane.TurnOver over) {
+        Turn turn = turns.get(over.id());
+        if (turn != null && turn.request == over.request()) {
+            turn.over();
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** The settings of the store and the gateway that a configuration can change. */
 public record Tuning(StoreSettings store, GatewaySettings gateway) {
     private static final int MAX_RETENTION_SECONDS = 30 * 24 * 3600;
+    private static final int MAX_TURN_MILLIS = 3_600_000;
 
     /**
      * A tail takes several times its size while it grows, a stalled session holds an older one, and the rest of the
@@ -32,6 +33,10 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
         int beatMillis = settings.number("gateway.beat-millis", 1, 1_000, (int) (gateway.beatMicros() / 1_000));
         int unevenSeconds = settings.number("gateway.even-out-after-seconds", 0, MAX_RETENTION_SECONDS, (int)
                 TimeUnit.MICROSECONDS.toSeconds(gateway.affinity().steadyMicros()));
+        int turnMillis =
+                settings.number("gateway.turn-millis", 10, MAX_TURN_MILLIS, (int) (gateway.turnMicros() / 1_000));
+        int longTurnMillis = settings.number("gateway.long-turn-millis", turnMillis, MAX_TURN_MILLIS, (int)
+                Math.max(turnMillis, gateway.longTurnMicros() / 1_000));
         return new Tuning(
                 new StoreSettings(
                         outcomesMicros,
@@ -46,6 +51,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         feedTailBytes(store.feedTailBytes()),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
+                        .withTurns(Micros.ofMillis(turnMillis), Micros.ofMillis(longTurnMillis))
                         .withTailBudget(Runtime.getRuntime().maxMemory() / HEAP_PER_TAIL_BYTE)
                         .withSteady(unevenSeconds == 0 ? Long.MAX_VALUE : Micros.ofSeconds(unevenSeconds))
                         .withRetentions(deletesMicros, gateway.idleShareMicros())

@@ -64,7 +64,7 @@ final class ToyProcess extends LocalProcess {
         submit(nextId(), shares.subList(0, 1), key);
         submit(nextId(), shares, key.plusLong(1));
         List<Claim> claims = List.of(new Claim(shares.get(0), HOT, Claim.Mode.WRITE));
-        say(new ToGateway.AskTurn(nextId(), 1, 0, LEASE_MICROS, Micros.ofSeconds(1), "warm-up", claims));
+        say(new ToGateway.AskTurn(nextId(), 1, 0, LEASE_MICROS, 0, Micros.ofSeconds(1), "warm-up", claims));
         say(new ToGateway.Probe(round + 1));
     }
 

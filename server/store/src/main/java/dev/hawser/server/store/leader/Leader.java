@@ -169,6 +169,10 @@ public final class Leader {
         return hotObjects.hottest(limit);
     }
 
+    public List<GroupReport.SlowHolder> slowHolders(int limit) {
+        return turns.slowHolders(limit);
+    }
+
     /** Closes a time that a view waits for: by a pledge if one reaches so far, or else by a batch. */
     private void onWant(ToGroup.Want want) {
         if (want.time() <= state.last()) {
@@ -275,6 +279,16 @@ public final class Leader {
             if (lane.server() == context.courier().self()) {
                 context.courier().send(lane, new ToLane.TurnIsNext(id));
             }
+        }
+
+        @Override
+        public void onPutOff(Mailbox lane, ToGroup.QueueForTurn request) {
+            context.courier().send(lane, new ToLane.TurnPutOff(request.id(), request.request(), context.group()));
+        }
+
+        @Override
+        public void onOverdue(Mailbox lane, ToGroup.QueueForTurn request) {
+            context.courier().send(lane, new ToLane.TurnOver(request.id(), request.request()));
         }
 
         @Override

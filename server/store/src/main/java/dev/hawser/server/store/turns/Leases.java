@@ -1,6 +1,6 @@
 package dev.hawser.server.store.turns;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,8 +9,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes turns back that are not used in time. The lane does so too, but cannot when it is the one that has stalled,
- * and counts only from when it has sent the view. Meanwhile all who queue behind would wait.
+ * Takes turns in one group back if they are not used in time, as all who queue behind would wait.
  *
  * <p>Being wrong costs little. The late holder still wins if its attempt comes before the next one's. If not, it
  * queues again at its old rank, with twice the lease.
@@ -21,9 +20,6 @@ final class Leases {
     /** A lease is what the process needs. For the way there and back, it is given so many usual turns on top. */
     private static final int USUAL_TURNS = 2;
 
-    /** One holder with a long body says nothing of the way. */
-    private static final long SLOWEST_TURN_MICROS = Micros.ofMillis(200);
-
     private record Lease(long endsAtMicros, Ticket ticket) {}
 
     private final Map<Seniority, Lease> byHolder = new HashMap<>();
@@ -32,8 +28,9 @@ final class Leases {
     private double usualTurnMicros;
 
     void start(Ticket ticket) {
-        if (ticket.request.leaseMicros() > 0) {
-            var lease = new Lease(ticket.grantedAtMicros + ticket.request.leaseMicros() + slackMicros(), ticket);
+        if (ticket.isInOneGroup()) {
+            long lengthMicros = Math.min(ticket.request.leaseMicros() + slackMicros(), ticket.request.limitMicros());
+            var lease = new Lease(ticket.grantedAtMicros + lengthMicros, ticket);
             byHolder.put(ticket.seniority, lease);
             running.add(lease);
         }
@@ -42,7 +39,8 @@ final class Leases {
     void end(Ticket ticket, long nowMicros) {
         Lease lease = byHolder.remove(ticket.seniority);
         if (lease != null && running.remove(lease) && nowMicros < lease.endsAtMicros) {
-            long heldMicros = Math.min(nowMicros - ticket.grantedAtMicros, SLOWEST_TURN_MICROS);
+            // One slow holder says nothing of the way, and must not lengthen everybody's lease.
+            long heldMicros = Math.min(nowMicros - ticket.grantedAtMicros, slackMicros() + AskTurn.SPARE_LEASE_MICROS);
             usualTurnMicros += SMOOTHING * (heldMicros - usualTurnMicros);
         }
     }

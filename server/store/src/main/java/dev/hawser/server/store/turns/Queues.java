@@ -5,6 +5,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.store.claims.ClaimTable;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -40,16 +41,23 @@ final class Queues {
         takePlace(ticket);
     }
 
-    void leave(Ticket ticket) {
-        allClaims.remove(ticket.claims(), ticket.seniority);
-        moveTo(Ticket.Stage.LEFT, ticket);
+    /** Takes a ticket out of the queues, into one of the stages that lie outside them, and returns those who were directly behind it. */
+    List<Ticket> leave(Ticket ticket, Ticket.Stage outside) {
+        if (ticket.isInQueues()) {
+            allClaims.remove(ticket.claims(), ticket.seniority);
+        }
+        moveTo(outside, ticket);
         if (ticket.ahead != null) {
             ticket.ahead.behind.remove(ticket);
+            ticket.ahead = null;
         }
-        for (Ticket next : ticket.behind) {
+        List<Ticket> freed = List.copyOf(ticket.behind);
+        ticket.behind.clear();
+        for (Ticket next : freed) {
             next.ahead = null;
             takePlace(next);
         }
+        return freed;
     }
 
     /** Grants a ticket at the front, unless an older one has come there since. */

@@ -18,6 +18,10 @@ final class Ticket {
         /** It waits only for attempts to be decided. */
         AT_FRONT,
         GRANTED,
+        /** It is slow, and is out of the queues until a rest is over. */
+        PUT_OFF,
+        /** Its lease has run out. It is kept so that a repeat of its request does not get it another. */
+        OVERDUE,
         LEFT
     }
 
@@ -33,6 +37,9 @@ final class Ticket {
     @Nullable
     Ticket ahead;
 
+    /** The rest that has put it off. */
+    Rests.@Nullable Rest rest;
+
     private final long queuedAtMicros;
 
     Stage stage = Stage.BEHIND;
@@ -40,6 +47,9 @@ final class Ticket {
     Mailbox lane;
     long renewedAtMicros;
     long grantedAtMicros;
+
+    /** A view at this time holds the latest writes, as of the grant, to all that it reads. */
+    long freshTime;
 
     Ticket(ToGroup.QueueForTurn request, Mailbox lane, long nowMicros) {
         this.request = request;
@@ -56,6 +66,18 @@ final class Ticket {
 
     boolean hasBeenGranted() {
         return stage == Stage.GRANTED;
+    }
+
+    boolean isInQueues() {
+        return stage == Stage.BEHIND || stage == Stage.AT_FRONT || stage == Stage.GRANTED;
+    }
+
+    boolean isInOneGroup() {
+        return request.scope() == ToGroup.QueueForTurn.Scope.ONE_GROUP;
+    }
+
+    boolean mayBePutOff() {
+        return request.scope() != ToGroup.QueueForTurn.Scope.RESUMED;
     }
 
     List<Claim> claims() {

@@ -5,9 +5,11 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.GroupReport.SlowHolder;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.Obstacle;
@@ -15,6 +17,7 @@ import dev.hawser.server.store.safety.Effort;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,14 +32,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A ticket waits in the {@link Queues}. At the front, it is granted once the attempts that could still spoil it have
  * been decided. From the moment that it queues, it holds off younger attempts, so that a wide transaction cannot be
- * starved by a stream of narrow ones.
+ * starved by a stream of narrow ones. {@link Leases} bound what one holder may cost the others, and {@link Rests} what
+ * all slow holders may cost them together.
  */
 public final class Turns {
     private static final int MAX_TICKETS = 50_000;
-    private static final long LAPSE_MICROS = Micros.ofSeconds(1);
 
-    /** A younger ticket is often granted first, and taking its turn back at once would waste a handoff each time. */
-    private static final long LEAST_GRACE_MICROS = Micros.ofMillis(10);
+    /** Whoever has shown no interest in a key for so long is taken to have gone. */
+    static final long LAPSE_MICROS = Micros.ofSeconds(1);
 
     /** What turns need of their leader. */
     public interface Host {
@@ -49,6 +52,12 @@ public final class Turns {
 
         /** Hears that a ticket waits for nothing but a turn that has been granted. */
         default void onNext(Mailbox lane, TxId id) {}
+
+        /** Hears that a turn in several groups has been put off in this one. */
+        default void onPutOff(Mailbox lane, ToGroup.QueueForTurn request) {}
+
+        /** Hears that a turn's lease has run out. */
+        default void onOverdue(Mailbox lane, ToGroup.QueueForTurn request) {}
     }
 
     private final GroupState state;
@@ -57,12 +66,14 @@ public final class Turns {
     private final Leases leases = new Leases();
     private final Queues queues;
     private final Threats threats;
+    private final Rests rests;
 
     public Turns(GroupState state, Host host) {
         this.state = state;
         this.host = host;
         queues = new Queues(id -> Objects.requireNonNull(tickets.get(id)));
         threats = new Threats(queues, host::admitted);
+        rests = new Rests(queues, claims -> latestWrite(claims, Claim.Mode.WRITE));
     }
 
     /** Takes a request, or the repeat of one, and tells whether it is new. */
@@ -95,17 +106,17 @@ public final class Turns {
         if (ticket == null || ticket.request.request() > throughRequest) {
             return;
         }
-        tickets.remove(id);
-        leases.end(ticket, host.nowMicros());
-        queues.leave(ticket);
+        takeOut(ticket, Ticket.Stage.LEFT);
     }
 
-    /** Ends the turns whose leases have run out. */
+    /** Ends the leases that have run out, and the rests that are over. */
     public void endOverdue() {
         long now = host.nowMicros();
         for (Ticket late = leases.takeOverdue(now); late != null; late = leases.takeOverdue(now)) {
-            leave(late.request.id(), Integer.MAX_VALUE);
+            takeOut(late, Ticket.Stage.OVERDUE);
+            tellLane(late);
         }
+        rests.endDue(now, queues::join);
     }
 
     /** Returns the number of the id's request for a turn, or -1 if it has none here. */
@@ -138,13 +149,14 @@ public final class Turns {
         if (queues.atFront.isEmpty()) {
             return;
         }
-        dropImpatient();
+        passOver();
         Set<Seniority> threatened = threats.threatenedAtFront();
         for (Ticket ticket : List.copyOf(queues.atFront)) {
             if (!threatened.contains(ticket.seniority) && isClear(ticket) && queues.tryGrant(ticket)) {
                 ticket.grantedAtMicros = host.nowMicros();
+                ticket.freshTime = latestWrite(ticket.claims(), Claim.Mode.READ);
                 leases.start(ticket);
-                sendGrant(ticket);
+                tellLane(ticket);
                 ticket.behind.forEach(next -> host.onNext(next.lane, next.request.id()));
             }
         }
@@ -152,60 +164,107 @@ public final class Turns {
 
     /** Tells whether time alone could let a turn come. */
     public boolean needsRecheck() {
-        return !queues.atFront.isEmpty() || !leases.isEmpty();
+        return !queues.atFront.isEmpty() || !leases.isEmpty() || !rests.isEmpty();
+    }
+
+    /** Returns the holders that keep quicker transactions waiting, or have just done so, the slowest first. */
+    public List<SlowHolder> slowHolders(int limit) {
+        List<Ticket> granted =
+                tickets.values().stream().filter(Ticket::hasBeenGranted).toList();
+        return rests.slowHolders(granted, host.nowMicros()).stream()
+                .sorted(Comparator.comparingLong(SlowHolder::heldMicros).reversed())
+                .limit(limit)
+                .toList();
     }
 
     /**
-     * Passes over those who could no longer use a turn. In a queue as long as the deadline, the oldest ticket is always
-     * about to be withdrawn, and every grant would cross its withdrawal on the way.
+     * Passes over those at the front who must wait for a rest, and those who could no longer use a turn. In a queue as long as the
+     * deadline, the oldest ticket is always about to be withdrawn, and every grant would cross its withdrawal on the way.
      */
-    private void dropImpatient() {
+    private void passOver() {
         long now = host.nowMicros();
         Deque<Ticket> candidates = new ArrayDeque<>(queues.atFront);
         for (Ticket ticket = candidates.poll(); ticket != null; ticket = candidates.poll()) {
-            if (ticket.stage == Ticket.Stage.AT_FRONT && ticket.hasWaitedTooLong(now)) {
-                leave(ticket.request.id(), Integer.MAX_VALUE);
-                candidates.addAll(ticket.behind);
+            if (ticket.stage != Ticket.Stage.AT_FRONT) {
+                continue;
+            }
+            if (ticket.hasWaitedTooLong(now)) {
+                candidates.addAll(takeOut(ticket, Ticket.Stage.LEFT));
+            } else if (rests.putOff(ticket)) {
+                ticket.hasBeenBehind = true;
+                candidates.addAll(queues.leave(ticket, Ticket.Stage.PUT_OFF));
+                tellLane(ticket);
             }
         }
+    }
+
+    /** Ends a ticket's wait or its turn, and returns those who were directly behind it. */
+    private List<Ticket> takeOut(Ticket ticket, Ticket.Stage outside) {
+        if (ticket.hasBeenGranted()) {
+            leases.end(ticket, host.nowMicros());
+            rests.onTurnEnded(ticket, host.nowMicros());
+        } else if (ticket.rest != null) {
+            ticket.rest.putOff.remove(ticket);
+        }
+        if (outside == Ticket.Stage.LEFT) {
+            tickets.remove(ticket.request.id());
+        }
+        return queues.leave(ticket, outside);
     }
 
     private void renew(Ticket ticket, Mailbox lane) {
         ticket.lane = lane;
         ticket.renewedAtMicros = host.nowMicros();
+        tellLane(ticket);
+    }
+
+    /** Tells the ticket's lane of its stage, if that is one on which the lane acts. */
+    private void tellLane(Ticket ticket) {
         if (ticket.hasBeenGranted()) {
-            sendGrant(ticket);
+            host.grant(ticket.lane, ticket.request, ticket.freshTime);
+        } else if (ticket.stage == Ticket.Stage.OVERDUE) {
+            host.onOverdue(ticket.lane, ticket.request);
+        } else if (ticket.stage == Ticket.Stage.PUT_OFF && !ticket.isInOneGroup()) {
+            host.onPutOff(ticket.lane, ticket.request);
         }
     }
 
     private boolean isClear(Ticket ticket) {
-        long now = host.nowMicros();
-        long graceMicros = Math.max(LEAST_GRACE_MICROS, leases.slackMicros());
         for (Claim claim : ticket.claims()) {
             // A parked attempt may stay for hours. The holder is better told so than left to hold others off.
             Predicate<ClaimTable.Held<Prepared>> marks =
                     held -> held.claim().mode().conflictsWith(claim.mode())
                             && !held.holder().isParked();
-            Predicate<ClaimTable.Held<Seniority>> justGranted =
-                    held -> held.claim().mode().conflictsWith(claim.mode())
-                            && now - queues.ticketOf(held).grantedAtMicros < graceMicros;
+            Predicate<ClaimTable.Held<Seniority>> younger =
+                    held -> held.claim().mode().conflictsWith(claim.mode()) && keepsItsTurn(queues.ticketOf(held));
             if (state.undecided().marks().find(claim, marks) != null
-                    || queues.grantedClaims.find(claim, justGranted) != null) {
+                    || queues.grantedClaims.find(claim, younger) != null) {
                 return false;
             }
         }
         return true;
     }
 
-    private void sendGrant(Ticket ticket) {
+    /**
+     * Tells whether an older ticket must wait for a younger holder. One in a single group waits for nobody, and its lease ends it. One
+     * in several may be waiting elsewhere for that very ticket, so it keeps its turn only for about as long as turns usually take.
+     */
+    private boolean keepsItsTurn(Ticket holder) {
+        return holder.isInOneGroup()
+                || host.nowMicros() - holder.grantedAtMicros
+                        < Math.max(AskTurn.SPARE_LEASE_MICROS, leases.slackMicros());
+    }
+
+    /** Returns a time at which a view holds the latest writes to all that is claimed in the mode. */
+    private long latestWrite(List<Claim> claims, Claim.Mode mode) {
         long time = 0;
-        for (Claim claim : ticket.claims()) {
-            if (claim.mode() == Claim.Mode.READ) {
+        for (Claim claim : claims) {
+            if (claim.mode() == mode) {
                 ShareObjects share = state.share(claim.share());
                 long written = claim.span() instanceof Key key ? share.lastWriteOf(key) : share.lastWrite();
                 time = Math.max(time, Math.max(written, share.horizon()));
             }
         }
-        host.grant(ticket.lane, ticket.request, time);
+        return time;
     }
 }

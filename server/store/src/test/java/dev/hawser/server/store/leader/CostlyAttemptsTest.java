@@ -150,7 +150,18 @@ class CostlyAttemptsTest {
                 .map(read -> new Claim(SHARE, read, Claim.Mode.READ))
                 .toList();
         leader.handle(
-                LoneServer.ID, new ToGroup.QueueForTurn(0, new TxId(0, 2, birth), 1, birth, 1_000, 1_000, "", claims));
+                LoneServer.ID,
+                new ToGroup.QueueForTurn(
+                        0,
+                        new TxId(0, 2, birth),
+                        1,
+                        birth,
+                        ToGroup.QueueForTurn.Scope.ONE_GROUP,
+                        1_000,
+                        1_000_000,
+                        1_000,
+                        "",
+                        claims));
     }
 
     /** Applies batches until the leader proposes no more. */

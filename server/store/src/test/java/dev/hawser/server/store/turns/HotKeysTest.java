@@ -44,7 +44,17 @@ class HotKeysTest {
     private List<ToLane.HotKey> grantAfter(long millis, long origin, String key) {
         nowMicros += Micros.ofMillis(millis);
         var claim = new Claim(1, Key.of(key), Claim.Mode.WRITE);
-        var turn = new ToGroup.QueueForTurn(0, new TxId(0, origin, nowMicros), 1, nowMicros, 0, 0, "", List.of(claim));
+        var turn = new ToGroup.QueueForTurn(
+                0,
+                new TxId(0, origin, nowMicros),
+                1,
+                nowMicros,
+                ToGroup.QueueForTurn.Scope.ONE_GROUP,
+                0,
+                0,
+                0,
+                "",
+                List.of(claim));
         return hotKeys.onGrant(turn, nowMicros);
     }
 }

@@ -116,7 +116,16 @@ class NeighbouringTurnsTest {
         turns.queue(
                 new Mailbox(1, Mailbox.Kind.LANE, 0),
                 new ToGroup.QueueForTurn(
-                        0, edit.id(), 1, edit.rank(), Micros.ofMillis(100), Long.MAX_VALUE, "", Claim.of(edit)));
+                        0,
+                        edit.id(),
+                        1,
+                        edit.rank(),
+                        ToGroup.QueueForTurn.Scope.ONE_GROUP,
+                        Micros.ofMillis(100),
+                        Micros.ofSeconds(1),
+                        Long.MAX_VALUE,
+                        "",
+                        Claim.of(edit)));
     }
 
     private static Key key(int entry) {

@@ -10,6 +10,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToGroup.QueueForTurn.Scope;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ class TurnsTest {
     private static final Key HOT = Key.of("hot");
     private static final Key OTHER = Key.of("other");
     private static final long LEASE_MICROS = Micros.ofMillis(30);
+    private static final long LIMIT_MICROS = Micros.ofSeconds(1);
 
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
@@ -85,10 +87,10 @@ class TurnsTest {
     }
 
     @Test
-    void anOlderTransactionPreemptsAYoungerTurnAfterAShortGrace() {
+    void anOlderTransactionPreemptsAYoungerTurnInSeveralGroupsAfterAShortGrace() {
         Attempt older = increment();
         Attempt younger = increment();
-        queue(younger);
+        queue(younger, Scope.SEVERAL_GROUPS, LEASE_MICROS, Long.MAX_VALUE);
         queue(older);
         assertThat(granted).containsExactly(younger.id());
 
@@ -97,6 +99,77 @@ class TurnsTest {
 
         assertThat(granted).containsExactly(younger.id(), older.id());
         assertThat(turns.holdOff(younger, false)).isNotNull();
+    }
+
+    @Test
+    void aYoungerTurnInOneGroupRunsItsCourse() {
+        Attempt older = increment();
+        Attempt younger = increment();
+        queue(younger);
+        queue(older);
+
+        passTime(LEASE_MICROS - 1);
+        assertThat(granted).containsExactly(younger.id());
+        passTime(1);
+        assertThat(granted).containsExactly(younger.id(), older.id());
+    }
+
+    @Test
+    void repeatingARequestWinsNoSecondLease() {
+        Attempt stalled = increment();
+        queue(stalled);
+        passTime(LEASE_MICROS);
+
+        queue(stalled);
+
+        assertThat(granted).containsExactly(stalled.id());
+        assertThat(turns.holdOff(increment(), false)).isNull();
+    }
+
+    @Test
+    void afterASlowTurnTheQuickGoFirstAndThenTheOldestOfTheSlow() {
+        Attempt holder = slow();
+        Attempt second = slow();
+        slow();
+        Attempt quick = increment();
+        queue(quick);
+        passTime(Micros.ofMillis(200));
+        assertThat(turns.slowHolders(10)).hasSize(1);
+
+        use(holder);
+        use(quick);
+        assertThat(turns.holdOff(increment(), false)).isNull();
+        passTime(Micros.ofMillis(400) - 1);
+        assertThat(granted).containsExactly(holder.id(), quick.id());
+        passTime(1);
+        assertThat(granted).containsExactly(holder.id(), quick.id(), second.id());
+    }
+
+    @Test
+    void nothingRestsAmongWritersThatAreAllSlow() {
+        Attempt holder = slow();
+        Attempt next = slow();
+        passTime(Micros.ofMillis(200));
+
+        use(holder);
+
+        assertThat(granted).containsExactly(holder.id(), next.id());
+        assertThat(turns.slowHolders(10)).isEmpty();
+    }
+
+    @Test
+    void aRestEndsEarlyIfNobodyWritesItsKeys() {
+        Attempt holder = slow();
+        Attempt next = slow();
+        Attempt quick = increment();
+        queue(quick);
+        passTime(Micros.ofMillis(900));
+        use(holder);
+        use(quick);
+
+        passTime(Micros.ofSeconds(1));
+
+        assertThat(granted).endsWith(next.id());
     }
 
     @Test
@@ -176,6 +249,17 @@ class TurnsTest {
         assertThat(granted).containsExactly(holder.id(), patient.id());
     }
 
+    private Attempt slow() {
+        Attempt attempt = increment();
+        queue(attempt, Scope.ONE_GROUP, LIMIT_MICROS, Long.MAX_VALUE);
+        return attempt;
+    }
+
+    private void use(Attempt holder) {
+        turns.leave(holder.id(), 1);
+        turns.grantReady();
+    }
+
     private void passTime(long micros) {
         now += micros;
         turns.endOverdue();
@@ -191,10 +275,23 @@ class TurnsTest {
     }
 
     private void queue(Attempt attempt, long patienceMicros) {
+        queue(attempt, Scope.ONE_GROUP, LEASE_MICROS, patienceMicros);
+    }
+
+    private void queue(Attempt attempt, Scope scope, long leaseMicros, long patienceMicros) {
         turns.queue(
                 new Mailbox(1, Mailbox.Kind.LANE, 0),
                 new ToGroup.QueueForTurn(
-                        0, attempt.id(), 1, attempt.rank(), LEASE_MICROS, patienceMicros, "", Claim.of(attempt)));
+                        0,
+                        attempt.id(),
+                        1,
+                        attempt.rank(),
+                        scope,
+                        leaseMicros,
+                        LIMIT_MICROS,
+                        patienceMicros,
+                        "",
+                        Claim.of(attempt)));
         turns.grantReady();
     }
 }

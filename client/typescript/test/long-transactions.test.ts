@@ -1,0 +1,67 @@
+import { expect, test, vi } from 'vitest';
+import type { Transaction, TransactionId } from '../src/index.js';
+import { firstDistinct } from '../src/transaction/claims.js';
+import type { Claim } from '../src/wire/attempt.js';
+import { useCluster } from './support/cluster.js';
+import { ScriptedGateway } from './support/scripted-gateway.js';
+
+const cluster = useCluster('plain');
+
+async function plannerWithAHotNumber(share: string) {
+  const [planner, rival] = [await cluster.connect(), await cluster.connect()];
+  const numbers = (await planner.create(share)).map<number>('numbers');
+  await rival.open(share);
+  const increment = (tx: Transaction) => numbers.put(tx, 'n', (numbers.get(tx, 'n') ?? 0) + 1);
+  return { planner, rival, numbers, increment };
+}
+
+test('a transaction that says it is long runs its body once among rivals, and its outline writes nothing', async () => {
+  const { planner, rival, numbers, increment } = await plannerWithAHotNumber('long');
+  const rivals = Array.from({ length: 50 }, () => rival.transact(increment));
+
+  const outcome = await planner.tryTransact(
+    (tx) => {
+      increment(tx);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2000);
+    },
+    { longRunning: { bodyMs: 3000, outline: increment } },
+  );
+  await Promise.all(rivals);
+
+  expect(outcome).toMatchObject({ status: 'committed', runs: 1 });
+  expect(await rival.transact((tx) => numbers.get(tx, 'n'))).toBe(51);
+});
+
+test('one that is longer than the operator allows is refused without running', async () => {
+  const { planner, increment } = await plannerWithAHotNumber('longer');
+  const body = vi.fn();
+
+  const outcome = await planner.tryTransact(body, { longRunning: { bodyMs: 11_000, outline: increment } });
+
+  expect(outcome).toMatchObject({ reason: 'tooSlow', message: expect.stringContaining('gateway.long-turn-millis') });
+  expect(body).not.toHaveBeenCalled();
+});
+
+test('a body that overruns its turn and loses is told of the option', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  let id: TransactionId = '';
+  const outcome = hawser.tryTransact((tx) => {
+    id = tx.id;
+    yard.put(tx, 'hot', `${yard.get(tx, 'hot')}!`);
+    if (tx.run === 2) vi.advanceTimersByTime(1000);
+  });
+  await gateway.pulse();
+  await gateway.deny(id, 'hot', 7);
+  await gateway.grant(id, 7);
+
+  await gateway.deny(id, 'hot', 7, 0, 2);
+
+  expect(await outcome).toMatchObject({ reason: 'tooSlow', message: expect.stringContaining('longRunning') });
+});
+
+test('many claims stay claims on their own keys', () => {
+  const claims = Array.from({ length: 600 }, (_, i): Claim => ({ share: 1, span: `key${2 * i}`, mode: 'read' }));
+
+  expect(firstDistinct([...claims, ...claims], 1000)).toEqual(claims);
+  expect(firstDistinct(claims, 10)).toEqual(claims.slice(0, 10));
+});

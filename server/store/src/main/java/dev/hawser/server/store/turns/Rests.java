@@ -1,0 +1,173 @@
+package dev.hawser.server.store.turns;
+
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.wire.ToGateway.AskTurn;
+import dev.hawser.server.store.GroupReport.SlowHolder;
+import dev.hawser.server.store.claims.ClaimTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a busy key's time between its slow writers and its quick ones. One turn each would give a few slow writers nearly all of it.
+ *
+ * <p>After a slow turn has kept a quick ticket waiting, its keys rest from slow turns for a time in proportion. A slow ticket that
+ * comes to the front meanwhile is put off: it leaves the queues, holds nobody off, and joins again at its old rank when the rest is
+ * over. So the oldest slow ticket is served after each rest, and none starves.
+ *
+ * <p>Slow and quick are relative, so nothing rests among writers that are all alike, however distant. A ticket is judged by the lease
+ * that it asked for. That cannot be understated, since a turn ends with its lease.
+ */
+final class Rests {
+    /** A ticket is slow beside another if its lease is over so many times as long. */
+    private static final int SLOW_FACTOR = 3;
+
+    /** A rest is so many times as long as its turn, so that the quick keep over half their rate after the slow turn's commit is paid for too. */
+    private static final int REST_FACTOR = 2;
+
+    private final Queues queues;
+    private final ToLongFunction<List<Claim>> latestWrite;
+    private final List<Rest> running = new ArrayList<>();
+    private final ClaimTable<Rest> restingKeys = new ClaimTable<>(Comparator.comparingLong(rest -> rest.number));
+    private long restsBegun;
+
+    Rests(Queues queues, ToLongFunction<List<Claim>> latestWrite) {
+        this.queues = queues;
+        this.latestWrite = latestWrite;
+    }
+
+    /** Begins a rest if the turn that has just ended was slow. */
+    void onTurnEnded(Ticket holder, long nowMicros) {
+        Rest rest = restAfter(holder, nowMicros);
+        if (rest != null) {
+            restsBegun++;
+            rest.seenWrite = latestWrite.applyAsLong(rest.claims);
+            running.add(rest);
+            restingKeys.add(rest.claims, rest);
+        }
+    }
+
+    /** Takes a ticket at the front until a rest is over, and tells whether it had to. */
+    boolean putOff(Ticket ticket) {
+        if (running.isEmpty() || !ticket.mayBePutOff()) {
+            return false;
+        }
+        for (Claim claim : ticket.claims()) {
+            ClaimTable.Held<Rest> resting =
+                    restingKeys.find(claim, held -> isSlow(ticket, held.holder().quickLeaseMicros));
+            if (resting != null) {
+                ticket.rest = resting.holder();
+                ticket.rest.putOff.add(ticket);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Ends the rests that are over, and hands back the tickets that they have put off. */
+    void endDue(long nowMicros, Consumer<Ticket> rejoin) {
+        running.removeIf(rest -> {
+            if (nowMicros < rest.endsAtMicros && isInUse(rest, nowMicros)) {
+                return false;
+            }
+            restingKeys.remove(rest.claims, rest);
+            for (Ticket ticket : rest.putOff) {
+                ticket.rest = null;
+                rejoin.accept(ticket);
+            }
+            return true;
+        });
+    }
+
+    boolean isEmpty() {
+        return running.isEmpty();
+    }
+
+    /** Returns the slow turns among those that are held now, and those whose rests still run. */
+    List<SlowHolder> slowHolders(List<Ticket> granted, long nowMicros) {
+        List<SlowHolder> found = new ArrayList<>();
+        for (Ticket holder : granted) {
+            Rest rest = restAfter(holder, nowMicros);
+            if (rest != null) {
+                found.add(rest.cause);
+            }
+        }
+        running.forEach(rest -> found.add(rest.cause));
+        return found;
+    }
+
+    /** A long rest must not shut slow writers out of keys that the quick ones have stopped writing. */
+    private boolean isInUse(Rest rest, long nowMicros) {
+        if (nowMicros - rest.seenAtMicros < Turns.LAPSE_MICROS) {
+            return true;
+        }
+        long before = rest.seenWrite;
+        rest.seenWrite = latestWrite.applyAsLong(rest.claims);
+        rest.seenAtMicros = nowMicros;
+        return rest.seenWrite > before;
+    }
+
+    /** Returns the rest that the holder would owe if its turn ended now, or null. A usual turn is over too soon to be searched for. */
+    private @Nullable Rest restAfter(Ticket holder, long nowMicros) {
+        long heldMicros = nowMicros - holder.grantedAtMicros;
+        if (heldMicros <= AskTurn.SPARE_LEASE_MICROS || !isSlow(holder, AskTurn.SPARE_LEASE_MICROS)) {
+            return null;
+        }
+        Set<Claim> wanted = new LinkedHashSet<>();
+        List<Ticket> quick = new ArrayList<>();
+        for (Claim claim : holder.claims()) {
+            queues.allClaims.forEachOverlapping(claim, held -> {
+                Ticket waiter = queues.ticketOf(held);
+                if (held.claim().mode().conflictsWith(claim.mode())
+                        && isSlow(holder, leaseOf(waiter))
+                        && heldMicros > leaseOf(waiter)) {
+                    wanted.add(new Claim(claim.share(), claim.span(), Claim.Mode.WRITE));
+                    quick.add(waiter);
+                }
+            });
+        }
+        if (wanted.isEmpty()) {
+            return null;
+        }
+        Claim first = wanted.iterator().next();
+        var cause = new SlowHolder(
+                first.share(), first.span().from(), holder.request.label(), holder.lane.server(), heldMicros);
+        long quickLeaseMicros = quick.stream().mapToLong(Rests::leaseOf).min().orElseThrow();
+        return new Rest(restsBegun, cause, List.copyOf(wanted), quickLeaseMicros, nowMicros);
+    }
+
+    private static boolean isSlow(Ticket ticket, long otherLeaseMicros) {
+        return leaseOf(ticket) > SLOW_FACTOR * otherLeaseMicros;
+    }
+
+    /** A process that asked for no lease at all must not make everybody else look slow. */
+    private static long leaseOf(Ticket ticket) {
+        return Math.max(AskTurn.SPARE_LEASE_MICROS, ticket.request.leaseMicros());
+    }
+
+    /** A time in which some keys are given only to tickets that are not slow. */
+    static final class Rest {
+        final Set<Ticket> putOff = new LinkedHashSet<>();
+        private final long number;
+        private final SlowHolder cause;
+        private final List<Claim> claims;
+        private final long quickLeaseMicros;
+        private final long endsAtMicros;
+        private long seenWrite;
+        private long seenAtMicros;
+
+        private Rest(long number, SlowHolder cause, List<Claim> claims, long quickLeaseMicros, long nowMicros) {
+            this.number = number;
+            this.cause = cause;
+            this.claims = claims;
+            this.quickLeaseMicros = quickLeaseMicros;
+            endsAtMicros = nowMicros + REST_FACTOR * cause.heldMicros();
+            seenAtMicros = nowMicros;
+        }
+    }
+}
