@@ -24,6 +24,9 @@ An object can have a megabyte, which is half a minute of such a link, so large s
 
 Uploads had the same fault in mirror image: probes queue behind them. The client used to guess that any link carries a megabyte a second. Now the gateway, which sees the bytes arrive, sends pulses unasked.
 
+That exposed a flaw in the simulation. It fixed a message's transfer time at the start, so an upload of 262 KB went on crawling for 12 s after its throttle had been lifted, and two seeds missed the bound on recovery. The client used to hide this
+by dropping the link. A long message now goes in steps, each at the rate of the moment, and no bound was changed. What remains true is that receipts wait behind an upload, so the view stands still during a long one.
+
 ## Net changes
 
 A net change of whole objects would need the base and all of the tail for every frame, and for small patches to large objects it is larger than the entries. So `FoldedChanges` keeps patches as patches and adds as adds.
