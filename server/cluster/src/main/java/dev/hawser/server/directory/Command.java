@@ -50,8 +50,13 @@ public sealed interface Command extends Message {
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
             directory.provenance().admit(partOfRestore);
-            return state.with(directory.with(
-                    directory.shares().create(names, state.layout().groupCount(), directory.placement())));
+            return state.with(directory.with(directory
+                    .shares()
+                    .create(
+                            names,
+                            name -> directory.nextGeneration(),
+                            state.layout().groupCount(),
+                            directory.placement())));
         }
 
         @Override
@@ -172,7 +177,8 @@ public sealed interface Command extends Message {
             Refusal.unless(time < MAX_TIME, "no backup has the time %d", time);
             Refusal.unless(backup != 0, "no backup has the number 0");
             Refusal.unless(
-                    directory.shares().count() == 0 || directory.provenance().equals(restoring),
+                    directory.shares().highestId() == 0
+                            || directory.provenance().equals(restoring),
                     "this cluster already has shares; make a new one with 'hawser init --for-restore'");
             return state.with(directory.with(restoring));
         }
@@ -198,6 +204,43 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Decides to delete a share. There is no way back, and whoever leads the directory sees it through. */
+    record BeginDelete(int share) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            state.directory().provenance().admit(false);
+            Shares shares = state.directory().shares();
+            ShareEntry entry = shares.get(share);
+            if (entry == null) {
+                Refusal.unless(shares.deleted().contains(share), "no share has ever had the id %d", share);
+                return state;
+            }
+            return state.with(state.directory().with(shares.with(entry.beingDeleted())));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(20).writeVarint(share);
+        }
+    }
+
+    /** Frees the name of a share whose group has logged its deletion. */
+    record FinishDelete(int share) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Shares shares = state.directory().shares();
+            ShareEntry entry = shares.get(share);
+            return entry != null && entry.deleting()
+                    ? state.with(state.directory().with(shares.without(entry)))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(21).writeVarint(share);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -213,6 +256,8 @@ public sealed interface Command extends Message {
             case 10 -> new Release(in.readInt(), in.readInt());
             case 11 -> new BeginRestore(in.readLong(), in.readVarint());
             case 12 -> new FinishRestore(in.readLong());
+            case 20 -> new BeginDelete(in.readInt());
+            case 21 -> new FinishDelete(in.readInt());
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
         };
     }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.keys.TreeEditor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Chooses the groups of the shares that one command creates.
@@ -29,40 +30,40 @@ final class Dealer {
 
     private static final double MAX_SLACK_FRACTION = 0.25;
 
-    private final List<ShareEntry> existing;
+    private final Shares existing;
+    private final int firstId;
+    private final ToLongFunction<String> generations;
     private final TreeEditor<ShareEntry> byNaturalKey;
     private final List<ShareEntry> dealt = new ArrayList<>();
     private final int groupCount;
     private final int[] counts;
 
-    Dealer(List<ShareEntry> existing, Tree<ShareEntry> byNaturalKey, int groupCount) {
+    Dealer(Shares existing, Tree<ShareEntry> byNaturalKey, ToLongFunction<String> generations, int groupCount) {
+        firstId = existing.highestId() + 1;
+        this.generations = generations;
         this.existing = existing;
         this.byNaturalKey = byNaturalKey.edit();
         this.groupCount = groupCount;
         counts = new int[groupCount + 1];
-        existing.forEach(share -> counts[share.group()]++);
+        existing.stream().forEach(share -> counts[share.group()]++);
     }
 
     /** Returns entries for the new names, by id. */
     List<ShareEntry> deal(List<String> names, SharePlacement placement) {
-        int total = existing.size() + names.size();
+        int total = existing.count() + names.size();
         int first = placement == SharePlacement.SPREAD ? total : Math.max(FIRST_SHARES, FIRST_PER_GROUP * groupCount);
-        int inTurn = Math.min(names.size(), Math.max(0, first - existing.size()));
+        int inTurn = Math.min(names.size(), Math.max(0, first - existing.count()));
         for (String name : names.subList(0, inTurn)) {
             add(name, emptiest());
         }
         for (String name : NaturalOrder.sorted(names.subList(inTurn, names.size()))) {
-            add(name, groupBeside(NaturalOrder.keyOf(name), limit(nextId(), total)));
+            add(name, groupBeside(NaturalOrder.keyOf(name), limit(existing.count() + dealt.size() + 1, total)));
         }
         return dealt;
     }
 
-    private int nextId() {
-        return existing.size() + dealt.size() + 1;
-    }
-
     private void add(String name, int group) {
-        var share = new ShareEntry(nextId(), name, group);
+        var share = new ShareEntry(firstId + dealt.size(), name, generations.applyAsLong(name), group, false);
         counts[group]++;
         byNaturalKey.put(NaturalOrder.keyOf(name), share);
         dealt.add(share);

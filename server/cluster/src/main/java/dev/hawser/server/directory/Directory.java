@@ -40,6 +40,14 @@ public record Directory(
                 Shares.NONE);
     }
 
+    /**
+     * Returns the generation of a share that is created now. A deletion lies between any two shares of one name. Time passes faster than
+     * shares are deleted, so a restored cluster starts above all generations in its backup.
+     */
+    long nextGeneration() {
+        return provenance.startTime() + shares.deleted().size();
+    }
+
     Directory with(Provenance next) {
         return next.equals(provenance)
                 ? this
@@ -53,23 +61,23 @@ public record Directory(
     }
 
     Directory with(Shares next) {
-        return next.count() == shares.count()
+        return next.revision() == shares.revision()
                 ? this
                 : new Directory(cluster, secret, placement, version + 1, provenance, layout, next);
     }
 
-    /** Encodes this version for someone who has its first shares. */
-    public Slice encodeUpdate(int knownShares) {
+    /** Encodes this version for someone who has a revision of its shares. */
+    public Slice encodeUpdate(long knownRevision) {
         ByteWriter out = new ByteWriter().writeLong(cluster).writeVarint(version);
         secret.write(out);
         out.writeEnum(placement);
         provenance.write(out);
         layout.write(out);
-        shares.write(out, knownShares);
+        shares.write(out, knownRevision);
         return out.toSlice();
     }
 
-    /** Decodes an update, or returns null if it leaves out more shares than are known. */
+    /** Decodes an update, or returns null if it is for a later revision of the shares than is known. */
     public static @Nullable Directory decodeUpdate(Slice update, Shares known) {
         ByteReader in = update.reader();
         long cluster = in.readLong();

@@ -7,29 +7,47 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.server.shares.IdRanges;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All shares, by id and by name. It is immutable, and later versions only add to it. */
+/**
+ * All shares, by id and by name. It is immutable. Each change makes a new <em>revision</em>, and each entry remembers the one that last
+ * changed it, so a copy that is behind needs only those entries and the ids that are gone.
+ */
 public final class Shares {
-    public static final Shares NONE = new Shares(List.of(), Tree.empty(), Tree.empty());
+    public static final Shares NONE = new Shares(0, IdRanges.NONE, List.of(), Tree.empty(), Tree.empty());
 
-    /** The most shares that a cluster can have. Every server keeps all their names. */
+    /** The most shares that a cluster can have at once. Every server keeps all their names. */
     public static final int MAX_SHARES = 100_000;
 
     public static final int MAX_NAME_BYTES = 200;
 
-    private final List<ShareEntry> byId;
+    private record Row(ShareEntry share, long revision) {}
+
+    private final long revision;
+    private final IdRanges deleted;
+
+    /** In the order of their ids. */
+    private final List<Row> rows;
+
     private final Tree<ShareEntry> byName;
     private final Tree<ShareEntry> byNaturalKey;
 
-    /** By id. They are worked out when first asked for, as most versions are never asked. */
+    /** By row. They are worked out when first asked for, as most versions are never asked. */
     private volatile int @Nullable [] ranks;
 
-    private Shares(List<ShareEntry> byId, Tree<ShareEntry> byName, Tree<ShareEntry> byNaturalKey) {
-        this.byId = byId;
+    private Shares(
+            long revision, IdRanges deleted, List<Row> rows, Tree<ShareEntry> byName, Tree<ShareEntry> byNaturalKey) {
+        this.revision = revision;
+        this.deleted = deleted;
+        this.rows = rows;
         this.byName = byName;
         this.byNaturalKey = byNaturalKey;
     }
@@ -49,11 +67,33 @@ public final class Shares {
     }
 
     public int count() {
-        return byId.size();
+        return rows.size();
     }
 
+    public long revision() {
+        return revision;
+    }
+
+    /** Returns the ids of all shares that have ever been deleted. Their groups have logged that. */
+    public IdRanges deleted() {
+        return deleted;
+    }
+
+    /** Returns the highest id that has been given out, or 0. */
+    public int highestId() {
+        return count() + deleted.size();
+    }
+
+    /** Returns the share, or null if it has been deleted or is newer than this revision. */
     public @Nullable ShareEntry get(int id) {
-        return id >= 1 && id <= byId.size() ? byId.get(id - 1) : null;
+        int row = rowOf(id);
+        return row < 0 ? null : rows.get(row).share;
+    }
+
+    /** Returns the index of the id's row, or a negative number. */
+    private int rowOf(int id) {
+        return Collections.binarySearch(
+                rows, new Row(new ShareEntry(id, "", 0), 0), Comparator.comparingInt(row -> row.share.id()));
     }
 
     public @Nullable ShareEntry get(String name) {
@@ -64,14 +104,15 @@ public final class Shares {
     public int rankOf(int id) {
         int[] known = ranks;
         if (known == null) {
-            known = new int[count() + 1];
+            known = new int[count()];
             Cursor<ShareEntry> cursor = byNaturalKey.scan(KeyRange.ORDINARY);
             for (int rank = 0; cursor.next(); rank++) {
-                known[cursor.value().id()] = rank;
+                known[rowOf(cursor.value().id())] = rank;
             }
             ranks = known;
         }
-        return id < known.length ? known[id] : count();
+        int row = rowOf(id);
+        return row < 0 ? count() : known[row];
     }
 
     /** Returns the shares whose names start with the prefix, by name. */
@@ -87,60 +128,98 @@ public final class Shares {
         return found;
     }
 
-    /** Returns the shares of one group, by id. */
-    public List<ShareEntry> inGroup(int group) {
-        return byId.stream().filter(share -> share.group() == group).toList();
+    /** Returns all shares, by id. */
+    public Stream<ShareEntry> stream() {
+        return rows.stream().map(Row::share);
     }
 
-    /** Adds those that are missing. */
-    Shares create(List<String> names, int groupCount, SharePlacement placement) {
+    /** Returns the shares of one group, by id. */
+    public List<ShareEntry> inGroup(int group) {
+        return stream().filter(share -> share.group() == group).toList();
+    }
+
+    /** Adds those that are missing, each with the generation that the function gives its name. */
+    Shares create(List<String> names, ToLongFunction<String> generations, int groupCount, SharePlacement placement) {
         List<String> missing =
                 names.stream().distinct().filter(name -> get(name) == null).toList();
         Refusal.unless(
                 count() + missing.size() <= MAX_SHARES,
-                "a cluster has at most %d shares; keep more objects in each",
+                "a cluster has at most %d shares; delete some, or keep more objects in each",
                 MAX_SHARES);
+        Refusal.unless(
+                missing.size() < Integer.MAX_VALUE - highestId(),
+                "the cluster has used up its ids for shares; back it up and restore it");
         missing.forEach(Shares::checkName);
-        return plus(new Dealer(byId, byNaturalKey, groupCount).deal(missing, placement));
+        return missing.isEmpty()
+                ? this
+                : with(new Dealer(this, byNaturalKey, generations, groupCount).deal(missing, placement));
     }
 
-    /** Writes the shares that come after the first {@code known}. */
-    void write(ByteWriter out, int known) {
-        int skipped = Math.min(known, count());
-        out.writeVarint(skipped).writeVarint(count());
-        for (ShareEntry share : byId.subList(skipped, count())) {
-            out.writeString(share.name()).writeVarint(share.group());
-        }
+    /** Replaces the entry that has the same id. */
+    Shares with(ShareEntry changed) {
+        return changed.equals(get(changed.id())) ? this : with(List.of(changed));
     }
 
-    /** Adds what {@link #write} wrote, or returns null if that left out more shares than these. */
+    /** Removes a share, and frees its name. */
+    Shares without(ShareEntry share) {
+        return changed(revision + 1, deleted.plus(IdRanges.of(share.id())), List.of());
+    }
+
+    private Shares with(List<ShareEntry> shares) {
+        return changed(
+                revision + 1,
+                deleted,
+                shares.stream().map(share -> new Row(share, revision + 1)).toList());
+    }
+
+    /** Writes what a copy at the known revision lacks. */
+    void write(ByteWriter out, long known) {
+        out.writeVarint(known).writeVarint(revision);
+        deleted.write(out);
+        out.writeList(
+                rows.stream().filter(row -> row.revision > known).toList(),
+                (Row row, ByteWriter list) -> row.share.write(list.writeVarint(row.revision)));
+    }
+
+    /** Applies what {@link #write} wrote, or returns null if that was for a later revision than this. */
     @Nullable
     Shares read(ByteReader in) {
-        int skipped = in.readInt();
-        int total = in.readInt();
-        ByteReader.require(total <= MAX_SHARES, "too many shares");
-        List<ShareEntry> added = new ArrayList<>();
-        for (long id = skipped + 1L; id <= total; id++) {
-            var share = new ShareEntry((int) id, in.readString(), in.readInt());
-            ByteReader.require(share.name().length() <= MAX_NAME_BYTES, "a share's name is too long");
-            if (id > count()) {
-                added.add(share);
-            }
+        long known = in.readVarint();
+        long next = in.readVarint();
+        IdRanges nextDeleted = IdRanges.read(in);
+        List<Row> changed = in.readList(row -> {
+            long changedAt = row.readVarint();
+            return new Row(ShareEntry.read(row), changedAt);
+        });
+        ByteReader.require(changed.size() <= MAX_SHARES, "too many shares");
+        if (known > revision) {
+            return null;
         }
-        return skipped <= count() ? plus(added) : null;
+        return next <= revision ? this : changed(next, nextDeleted, changed);
     }
 
-    private Shares plus(List<ShareEntry> added) {
-        if (added.isEmpty()) {
-            return this;
-        }
-        List<ShareEntry> all = new ArrayList<>(count() + added.size());
-        all.addAll(byId);
-        all.addAll(added);
+    /** Takes rows in the order of their ids. New ids are above all others, so that order is kept. */
+    private Shares changed(long nextRevision, IdRanges nextDeleted, List<Row> changed) {
+        List<Row> all = new ArrayList<>(rows);
         TreeEditor<ShareEntry> names = byName.edit();
-        added.forEach(share -> names.put(Key.of(share.name()), share));
         TreeEditor<ShareEntry> naturalKeys = byNaturalKey.edit();
-        added.forEach(share -> naturalKeys.put(NaturalOrder.keyOf(share.name()), share));
-        return new Shares(all, names.freeze(), naturalKeys.freeze());
+        // Old names go first, as an update may bring a later share of the same name.
+        IdRanges gone = nextDeleted.minus(deleted);
+        stream().filter(share -> gone.contains(share.id())).forEach(share -> {
+            names.remove(Key.of(share.name()));
+            naturalKeys.remove(NaturalOrder.keyOf(share.name()));
+        });
+        for (Row row : changed) {
+            int place = rowOf(row.share.id());
+            if (place < 0) {
+                all.add(row);
+            } else {
+                all.set(place, row);
+            }
+            names.put(Key.of(row.share.name()), row.share);
+            naturalKeys.put(NaturalOrder.keyOf(row.share.name()), row.share);
+        }
+        all.removeIf(row -> gone.contains(row.share.id()));
+        return new Shares(nextRevision, nextDeleted, all, names.freeze(), naturalKeys.freeze());
     }
 }

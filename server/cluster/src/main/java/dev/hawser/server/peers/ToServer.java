@@ -62,11 +62,11 @@ public sealed interface ToServer extends Message {
         }
     }
 
-    /** Asks for a server's copy of the directory, less the shares that the sender has. */
-    record AskDirectory(int knownShares) implements ToServer {
+    /** Asks for a server's copy of the directory, less what the sender's revision of the shares has. */
+    record AskDirectory(long knownRevision) implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(3).writeVarint(knownShares);
+            out.writeByte(3).writeVarint(knownRevision);
         }
     }
 
@@ -157,7 +157,7 @@ public sealed interface ToServer extends Message {
                         in.readBoolean(),
                         in.readInt(),
                         in.readBoolean());
-            case 3 -> new AskDirectory(in.readInt());
+            case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
             case 6 -> new AskReport(in.readLong());

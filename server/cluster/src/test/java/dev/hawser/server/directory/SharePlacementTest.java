@@ -81,13 +81,15 @@ class SharePlacementTest {
         List<String> names = new ArrayList<>(YARD);
         names.add("1/".repeat(Shares.MAX_NAME_BYTES / 2));
 
-        assertThat(Shares.NONE.create(names, GROUPS, NEIGHBOURS).count()).isEqualTo(401);
+        assertThat(Shares.NONE.create(names, name -> 0, GROUPS, NEIGHBOURS).count())
+                .isEqualTo(401);
     }
 
     private static Shares create(Shares first, List<String> names, int atOnce, int groups, SharePlacement placement) {
         Shares shares = first;
         for (int from = 0; from < names.size(); from += atOnce) {
-            shares = shares.create(names.subList(from, Math.min(names.size(), from + atOnce)), groups, placement);
+            shares = shares.create(
+                    names.subList(from, Math.min(names.size(), from + atOnce)), name -> 0, groups, placement);
         }
         return shares;
     }

@@ -78,7 +78,7 @@ public final class Heartbeats {
         paths.onHeartbeat(from, heartbeat);
         if (heartbeat.version() > copy.version() && loop.nowMicros() >= nextFetchMicros) {
             nextFetchMicros = loop.nowMicros() + FETCH_PATIENCE_MICROS;
-            send(from, new ToServer.AskDirectory(copy.shares().count()));
+            send(from, new ToServer.AskDirectory(copy.shares().revision()));
         } else if (heartbeat.version() < copy.version()) {
             // It may be new or removed, and then gets no other heartbeat.
             send(from, heartbeat());
@@ -88,7 +88,7 @@ public final class Heartbeats {
     public void onAskDirectory(int from, ToServer.AskDirectory ask) {
         Directory directory = copy.latest();
         if (directory != null) {
-            send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownShares())));
+            send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownRevision())));
         }
     }
 

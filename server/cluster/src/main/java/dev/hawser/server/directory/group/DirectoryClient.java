@@ -143,7 +143,7 @@ public final class DirectoryClient {
         if (directory != null) {
             // Commands are few, so all replicas get each, and nobody has to know which of them leads.
             var request =
-                    new Request(number, directory.version(), directory.shares().count(), waiting.command());
+                    new Request(number, directory.version(), directory.shares().revision(), waiting.command());
             for (int holder : directory.layout().group(Directory.GROUP).holders()) {
                 courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
             }

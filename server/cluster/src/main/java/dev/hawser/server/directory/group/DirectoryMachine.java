@@ -69,7 +69,7 @@ public final class DirectoryMachine implements StateMachine {
                     new Request(
                             0,
                             own.version(),
-                            own.shares().count(),
+                            own.shares().revision(),
                             new Command.Adopt(new DirectoryState(own, fencedThrough))));
         }
     }
@@ -152,7 +152,7 @@ public final class DirectoryMachine implements StateMachine {
     private void answer(Proposal proposal, @Nullable Problem refusal, Directory directory) {
         Request request = proposal.request();
         Slice update =
-                request.version() >= directory.version() ? NO_UPDATE : directory.encodeUpdate(request.knownShares());
+                request.version() >= directory.version() ? NO_UPDATE : directory.encodeUpdate(request.knownRevision());
         courier.send(Mailbox.ofServer(proposal.server()), new ToServer.Decided(request.number(), refusal, update));
     }
 }
