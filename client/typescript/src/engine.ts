@@ -9,6 +9,7 @@ import { Calls } from './transaction/calls.js';
 import { Ids } from './transaction/ids.js';
 import { Intake } from './view/intake.js';
 import { Openings } from './view/openings.js';
+import { Outages } from './view/outages.js';
 import { Views } from './view/views.js';
 import { Listeners } from './watch/listeners.js';
 import type { TransactionId } from './wire/id.js';
@@ -26,6 +27,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   readonly calls: Calls;
 
   readonly #intake: Intake;
+  readonly #outages: Outages;
   readonly #shortcuts: Shortcuts;
   #resumedShares: number[] = [];
   #endConnecting: ((failure?: Error) => void) | undefined;
@@ -40,6 +42,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
       () => this.openings.isAsking,
       () => this.#onView(),
     );
+    this.#outages = new Outages(this.connection, this.views, this.openings);
     this.#shortcuts = new Shortcuts(shortcutPolicy, urls, openSocket, tokens, this.connection, this.#intake, this);
     this.calls = new Calls(this.connection, this.#shortcuts, this.requests, this.views, this.ids);
   }
@@ -65,11 +68,11 @@ export class Engine implements ConnectionListener, ShortcutListener {
   }
 
   heldShares(): { view: number; shares: number[] } {
-    return { view: this.views.receivedTime, shares: this.views.receivedShares };
+    return { view: this.views.receivedTime, shares: this.views.wantedShares };
   }
 
   holdings(): { view: number; shares: number[] } {
-    this.#resumedShares = this.views.receivedShares;
+    this.#resumedShares = this.views.wantedShares;
     return { view: this.views.receivedTime, shares: this.#resumedShares };
   }
 
@@ -93,6 +96,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.requests.onReply(message);
       case 'groups':
         return this.#shortcuts.onGroups(message, this.views.sessionShares().values());
+      case 'pulse':
+        return this.#outages.onPulse(message);
       case 'hotKey':
         return this.#shortcuts.onHint(message);
       case 'excerpt':
@@ -104,7 +109,6 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.calls.onMessage(message);
       case 'closing':
       case 'referral':
-      case 'pulse':
       case 'gateways':
       case 'fallbacks':
       case 'askReceipt':
@@ -140,10 +144,11 @@ export class Engine implements ConnectionListener, ShortcutListener {
 
   #onWelcome({ owner }: Incoming<'welcome'>): void {
     this.ids.onWelcome(owner);
-    const held = new Set(this.views.receivedShares);
+    const held = new Set(this.views.wantedShares);
     for (const share of this.#resumedShares) {
       if (!held.has(share)) this.connection.send({ kind: 'close', share });
     }
+    this.#outages.onWelcome();
     this.requests.onWelcome();
     this.openings.advance();
     this.calls.onWelcome();

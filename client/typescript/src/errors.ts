@@ -71,6 +71,15 @@ export class ShareNotOpenError extends HawserError {
   }
 }
 
+/** An open share is out of the view, because its group has no majority or cannot be reached. It comes back by itself. */
+export class ShareUnavailableError extends HawserError {
+  override name = 'ShareUnavailableError';
+
+  constructor(readonly share: string) {
+    super(`Share '${share}' is unavailable: its group has no majority, or is cut off from this gateway.`);
+  }
+}
+
 /** An object cannot be read for now, because a commit that writes it has long been undecided. */
 export class InDoubtError extends HawserError {
   override name = 'InDoubtError';

@@ -8,7 +8,8 @@ import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
 import type { TransactionOptions } from './transaction/calls.js';
 import { requireOutsideBody, type Transaction } from './transaction/draft.js';
-import type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
+import type { ShareCopy } from './view/share-copy.js';
+import { type Changes, copyBefore, type ReadContext, type Snapshot } from './view/snapshot.js';
 import type { Unsubscribe } from './watch/listeners.js';
 import { LiveQuery } from './watch/live-query.js';
 import { parseId, type TransactionId } from './wire/id.js';
@@ -82,6 +83,16 @@ export class Hawser {
   }
 
   /**
+   * Returns the newest snapshot in which no share was unavailable. Usually that is `snapshot()`. While a part of the cluster is down, it
+   * is the only way to the last contents of that part's shares. All its shares are equally old, as `ageMs` tells. Do not combine it with a
+   * newer snapshot: something that has moved could be in both. Inside a transaction's body it throws.
+   */
+  lastWholeSnapshot(): Snapshot {
+    requireOutsideBody('A transaction cannot read the last whole snapshot, as its commit would not be checked against it.');
+    return this.#engine.views.lastWhole;
+  }
+
+  /**
    * Runs the body on the local copy, and resolves to its value once the commit is durable and visible here.
    *
    * The body must be synchronous, and may run more than once, so keep side effects out of it. If it throws, nothing is
@@ -136,14 +147,21 @@ export class Hawser {
 
   /**
    * Calls the watcher after each change to an open share from now on. One call may stand for several commits, never for
-   * part of one. What it throws is logged to the console, and it stays subscribed.
+   * part of one. What it throws is logged to the console, and it stays subscribed. It is also called when a share becomes
+   * unavailable. When that is back, its changes are those since the watcher last saw it.
    */
   watch(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
     let seen = this.snapshot();
+    let lastSeen = new Map<string, ShareCopy>();
     return this.#engine.viewListeners.add(() => {
-      const changes = { before: seen, after: this.snapshot() };
+      const changes = { before: seen, after: this.snapshot(), lastSeen };
       if (this.state === 'closed' || !changes.after.hasChangedSince(seen)) return;
       seen = changes.after;
+      lastSeen = new Map();
+      for (const share of seen.unavailableShares) {
+        const copy = copyBefore(changes, share);
+        if (copy) lastSeen.set(share, copy);
+      }
       watcher(seen, changes);
     });
   }

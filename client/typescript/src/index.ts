@@ -19,6 +19,7 @@ export {
   OutcomeUnknownError,
   RefusedError,
   ShareNotOpenError,
+  ShareUnavailableError,
 } from './errors.js';
 export { type ConnectOptions, Hawser } from './hawser.js';
 export type {

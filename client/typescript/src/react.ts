@@ -11,6 +11,7 @@ import {
   useState,
   useSyncExternalStore,
 } from 'react';
+import { ShareUnavailableError } from './errors.js';
 import type { ConnectionState } from './connection/connection.js';
 import { type ConnectOptions, Hawser } from './hawser.js';
 import type { Share } from './share.js';
@@ -100,6 +101,7 @@ function useOpened<T extends { close(): void }>(
 /**
  * Returns the query's result, and renders again when something that it read changes. All the components of one render
  * see the same commits. While the query meets a doubt it keeps its last result, or gives undefined if it has had none.
+ * It also gives undefined while a share that it reads is unavailable, which `useUnavailableShares` tells.
  *
  * @param dependencies what the query uses from outside, as for `useMemo`
  */
@@ -110,8 +112,24 @@ export function useLiveQuery<T>(
 ): T | undefined {
   const live = useMemo(() => new LiveQuery(query), [hawser, ...dependencies]);
   const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
-  const read = () => live.resultIn(hawser.snapshot())?.value;
+  const read = () => {
+    try {
+      return live.resultIn(hawser.snapshot())?.value;
+    } catch (failure) {
+      // An error boundary would not render the component again when the share is back.
+      if (failure instanceof ShareUnavailableError) return undefined;
+      throw failure;
+    }
+  };
   return useSyncExternalStore(subscribe, read, read);
+}
+
+/** Returns the names of the open shares that are out of the view, because their group is down or cannot be reached. */
+export function useUnavailableShares(hawser: Hawser): readonly string[] {
+  const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
+  const read = () => JSON.stringify(hawser.snapshot().unavailableShares);
+  const names = useSyncExternalStore(subscribe, read, read);
+  return useMemo(() => JSON.parse(names), [names]);
 }
 
 export function useConnectionState(hawser: Hawser): ConnectionState {

@@ -8,7 +8,7 @@ import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/colle
 import { decodeAt, difference, encodeObject, encodePatch, PLAIN_FIELD, withoutPlainValue } from '../values/objects.js';
 import { isRecord, TYPE_FIELD, wasRead } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
-import type { Changes, ReadContext } from '../view/snapshot.js';
+import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 
 /** Some fields of a record. Null stands for a field that is not there. */
 export type SomeFields<V> = { readonly [Name in keyof V]?: V[Name] | null };
@@ -40,10 +40,10 @@ export abstract class SharedCollection {
     return !this.changed(changes).next().done;
   }
 
-  /** Closing a share deletes nothing, so one that is no longer open has no changes. */
-  protected *changed({ before, after }: Changes): Generator<Key> {
-    const copy = after.copies.get(this.share);
-    if (copy) yield* diff(before.copies.get(this.share)?.tree, copy.tree, this.range);
+  /** Closing a share deletes nothing, so one that is no longer open, or unavailable, has no changes. */
+  protected *changed(changes: Changes): Generator<Key> {
+    const copy = changes.after.copies.get(this.share);
+    if (copy) yield* diff(copyBefore(changes, this.share)?.tree, copy.tree, this.range);
   }
 
   protected reader(context: ReadContext): ShareReader {

@@ -5,7 +5,8 @@ import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, type KeyCodec } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
 import { Ref } from '../values/types.js';
-import type { Changes, ReadContext, Snapshot } from '../view/snapshot.js';
+import type { ShareCopy } from '../view/share-copy.js';
+import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
 import { Index } from './local-index.js';
 import { requireVersion, versionOf } from './versions.js';
@@ -124,14 +125,14 @@ export class SharedMap<K, V> extends SharedCollection {
 
   /** Returns the old and the new value of each entry that differs, in key order. */
   changes(changes: Changes): EntryChange<K, V>[] {
-    const valueIn = ({ copies }: Snapshot, key: Key) => {
-      const object = get(copies.get(this.share)?.tree, key);
+    const valueIn = (copy: ShareCopy | undefined, key: Key) => {
+      const object = get(copy?.tree, key);
       return object && this.decode<V>({ key, object });
     };
     return Array.from(this.changed(changes), (key) => ({
       key: this.#decode(key),
-      before: valueIn(changes.before, key),
-      after: valueIn(changes.after, key),
+      before: valueIn(copyBefore(changes, this.share), key),
+      after: valueIn(changes.after.copies.get(this.share), key),
     }));
   }
 

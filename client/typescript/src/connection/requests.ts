@@ -16,6 +16,8 @@ type Reply = Replies[keyof Replies];
 interface Request {
   readonly question: Question;
   readonly onEnd: (reply: Reply | Error) => void;
+  /** Whether it is worth repeating after a passing problem. */
+  readonly isWanted: () => boolean;
   isDueAgain: boolean;
 }
 
@@ -29,9 +31,9 @@ export class Requests {
   constructor(private readonly connection: Connection) {}
 
   /** Calls back before the next message is handled, which a promise would not. Returns the request's number. */
-  send<Q extends Question>(question: Q, onEnd: (reply: Replies[Q['kind']] | Error) => void): number {
+  send<Q extends Question>(question: Q, onEnd: (reply: Replies[Q['kind']] | Error) => void, isWanted = () => true): number {
     const request = (this.#lastNumber = (this.#lastNumber % 0x7fffffff) + 1);
-    this.#byNumber.set(request, { question, onEnd: onEnd as Request['onEnd'], isDueAgain: false });
+    this.#byNumber.set(request, { question, onEnd: onEnd as Request['onEnd'], isWanted, isDueAgain: false });
     this.connection.send({ ...question, request });
     return request;
   }
@@ -72,7 +74,7 @@ export class Requests {
   onReply(reply: Reply | Incoming<'failed'>): void {
     if (reply.kind !== 'failed') return this.#end(reply.request, reply);
     const request = this.#byNumber.get(reply.request);
-    if (request && request.question.kind !== 'admin' && PASSING_PROBLEMS.includes(reply.problem.code)) {
+    if (request?.isWanted() && request.question.kind !== 'admin' && PASSING_PROBLEMS.includes(reply.problem.code)) {
       request.isDueAgain = true;
     } else {
       this.#end(reply.request, errorFor(reply.problem));

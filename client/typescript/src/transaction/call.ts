@@ -1,4 +1,4 @@
-import { refusalFor } from '../errors.js';
+import { ShareUnavailableError, refusalFor } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Aborted, type AbortReason, type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
 import { Attempts } from '../safety/attempts.js';
@@ -170,6 +170,8 @@ export class Call<T> {
     const runMs = (this.#lastRunMs = performance.now() - startMs);
     this.#bodyMs += runMs;
     this.#longestRunMs = Math.max(this.#longestRunMs, runMs);
+    const [lacking] = draft.unavailable;
+    if (lacking !== undefined) return refusedForLackOf(lacking);
     if (!result) return this.#awaitChange(draft);
 
     const parts = draft.parts();
@@ -225,7 +227,7 @@ export class Call<T> {
     delivery.start();
     // A large attempt is slow without any queue.
     const sentMs = performance.now() + delivery.message.length / BYTES_PER_MS;
-    await this.waiter.until(() => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)));
+    await this.#awaitInFlight(draft, parts, () => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)));
     this.#delivery = undefined;
     calls.release(delivery.message.length);
 
@@ -338,10 +340,29 @@ export class Call<T> {
 
   async #awaitVisible(time: number, draft: Draft, parts: readonly Part[]): Promise<boolean> {
     const { views } = this.calls;
-    const isVisible = () => views.latest.time >= time && !views.latest.isInDoubt(this.id);
-    const isOpen = (part: Part) => views.latest.copies.has(draft.nameOf(part.share)!);
-    await this.waiter.until(() => isVisible() || !parts.some(isOpen));
+    const isVisible = () => views.latest.time >= time && !this.#isOutOfSight(draft, parts);
+    const isOpen = (name: string) => views.latest.copies.has(name) || views.latest.unavailableShares.includes(name);
+    const isAnyOpen = () => parts.some((part) => isOpen(draft.nameOf(part.share)!));
+    await this.#awaitInFlight(draft, parts, () => isVisible() || !isAnyOpen());
     return isVisible();
+  }
+
+  /** Tells whether the view could not show the commit, whatever its time. */
+  #isOutOfSight(draft: Draft, parts: readonly Part[]): boolean {
+    const { latest } = this.calls.views;
+    const isUnavailable = (part: Part) => latest.unavailableShares.includes(draft.nameOf(part.share)!);
+    return latest.isInDoubt(this.id) || parts.some((part) => part.writes.length > 0 && isUnavailable(part));
+  }
+
+  /** A call that depends on a lost group may wait until its deadline, and calls on the other shares need its room. */
+  async #awaitInFlight(draft: Draft, parts: readonly Part[], condition: () => unknown): Promise<void> {
+    const { connection } = this.calls;
+    const isStuck = () => this.#isOutOfSight(draft, parts) || parts.some(({ share }) => connection.isUnavailable(share));
+    if (!(await this.waiter.until(() => condition() || isStuck())) || condition()) return;
+    this.#ticket?.leave();
+    this.#ticket = undefined;
+    this.#pass?.become('aside');
+    await this.waiter.until(condition);
   }
 
   async #wait(standing: Standing, condition: () => unknown): Step<T> {
@@ -384,7 +405,7 @@ export class Call<T> {
     const { connection } = this.calls;
     if (!connection.takesCommits) return connection.refusal();
     const part = parts.find(({ share }) => connection.isUnavailable(share));
-    return part && refused('unavailable', `Share '${draft.nameOf(part.share)}' has no leader within reach.`);
+    return part && refusedForLackOf(draft.nameOf(part.share)!);
   }
 
   #committed(value: T, time: number, visible: boolean): Outcome<T> {
@@ -395,4 +416,8 @@ export class Call<T> {
     const conflict = share === undefined ? undefined : { share, key: describeKey(key) };
     return { status: 'aborted', id: this.id, reason, conflict };
   }
+}
+
+function refusedForLackOf(share: string): Refused {
+  return refused('unavailable', new ShareUnavailableError(share).message);
 }

@@ -16,6 +16,8 @@ export interface Transaction extends ReadContext {
 
 /** Reads a snapshot, and remembers what was read. */
 export class TrackedReads implements ReadContext {
+  /** The unavailable shares that it tried to read. They are recorded as well as thrown, like a doubt. */
+  readonly unavailable = new Set<string>();
   protected readonly writers = new Map<string, ShareWriter>();
 
   constructor(readonly snapshot: Snapshot) {}
@@ -30,6 +32,7 @@ export class TrackedReads implements ReadContext {
   }
 
   reader(share: string): ShareWriter {
+    if (this.snapshot.unavailableShares.includes(share)) this.unavailable.add(share);
     let writer = this.writers.get(share);
     if (!writer) this.writers.set(share, (writer = new ShareWriter(this.snapshot.reader(share))));
     return writer;
@@ -37,6 +40,7 @@ export class TrackedReads implements ReadContext {
 
   isOutdatedBy(later: Snapshot): boolean {
     if (later.copies === this.snapshot.copies) return false;
+    if ([...this.unavailable].some((share) => !later.unavailableShares.includes(share))) return true;
     return [...this.writers].some(([share, writer]) => {
       const copy = later.copies.get(share);
       return !copy || writer.isOutdatedBy(copy);
@@ -48,11 +52,10 @@ export class TrackedReads implements ReadContext {
 let executing: Draft | undefined;
 
 /** Throws inside a body. That body's transaction fails too, even if it swallows the error or never awaits it. */
-export function requireOutsideBody(): void {
-  if (!executing) return;
-  throw (executing.misuse = new TypeError(
-    'Transactions cannot be nested, because the outer body may run again. Pass its transaction on, or start this one afterwards.',
-  ));
+export function requireOutsideBody(
+  why = 'Transactions cannot be nested, because the outer body may run again. Pass its transaction on, or start this one afterwards.',
+): void {
+  if (executing) throw (executing.misuse = new TypeError(why));
 }
 
 /** A transaction's private work on one snapshot. */
@@ -115,6 +118,6 @@ export class Draft extends TrackedReads implements Transaction {
   }
 
   get #isStopped(): boolean {
-    return this.awaitsChange || this.inDoubt !== undefined;
+    return this.awaitsChange || this.inDoubt !== undefined || this.unavailable.size > 0;
   }
 }

@@ -4,6 +4,7 @@ import type { Requests } from '../connection/requests.js';
 import { RefusedError } from '../errors.js';
 import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
+import type { Incoming } from '../wire/to-process.js';
 import type { Views } from './views.js';
 
 /** A session's first message names every open share beside the token, and may have only 16 KiB. */
@@ -92,8 +93,9 @@ export class Openings {
     this.#users.delete(name);
     const share = this.views.sessionShares().get(name);
     if (share === undefined) return;
-    this.views.drop(share);
-    this.connection.send({ kind: 'close', share });
+    this.views.drop(share, name);
+    // A close must not cross the answer to an open. Whoever has asked for the share closes it afterwards.
+    if (!this.#askedFor.has(name)) this.connection.send({ kind: 'close', share });
   }
 
   /** Ends the openings whose shares have all arrived, and asks for what the others lack. */
@@ -112,23 +114,40 @@ export class Openings {
     if (inSession.size + this.#askedFor.size + lacking.length > MAX_OPEN_SHARES) {
       opening.end(new RefusedError(refused('tooLarge', `At most ${MAX_OPEN_SHARES} shares can be open at once.`)));
     } else if (lacking.length > 0) {
-      this.#ask(lacking, opening);
+      // A request that outlived its call would keep shortcuts from moving the view for as long as the group is down.
+      this.#ask(lacking, opening.create, opening.end, () => this.#waiting.has(opening));
     }
   }
 
-  #ask(names: string[], opening: Opening): void {
+  /**
+   * Asks for some shares that are aside, unless they are being asked for. If a group is lost again meanwhile, the request is
+   * not repeated. The next pulse tells which shares are worth another.
+   */
+  askBack(shares: readonly (readonly [id: number, name: string])[]): void {
+    const unasked = shares.filter(([, name]) => !this.#askedFor.has(name));
+    if (unasked.length === 0) return;
+    const onFailure = () => {
+      const open = this.views.sessionShares();
+      for (const [share, name] of unasked) if (!open.has(name)) this.connection.send({ kind: 'close', share });
+    };
+    const names = unasked.map(([, name]) => name);
+    this.#ask(names, false, onFailure, () => false);
+  }
+
+  #ask(names: string[], create: boolean, onFailure: (failure: Error) => void, isWanted: () => boolean): void {
     this.beforeAsking();
     for (const name of names) this.#askedFor.add(name);
-    this.requests.send({ kind: 'open', names, create: opening.create }, (reply) => {
+    const onEnd = (reply: Incoming<'opened'> | Error) => {
       for (const name of names) this.#askedFor.delete(name);
       if (reply instanceof Error) {
-        opening.end(reply);
+        onFailure(reply);
         return this.advance();
       }
       if (reply.shares.length !== names.length) throw new MalformedError('other shares are opened than were asked for');
       names.forEach((name, i) => this.views.join(reply.shares[i]!, name));
       this.#closeUnwanted(names);
-    });
+    };
+    this.requests.send({ kind: 'open', names, create }, onEnd, isWanted);
   }
 
   #closeUnwanted(names: readonly string[]): void {

@@ -1,5 +1,5 @@
 import type { Moment } from '../connection/moment.js';
-import { ShareNotOpenError } from '../errors.js';
+import { ShareNotOpenError, ShareUnavailableError } from '../errors.js';
 import { Share } from '../share.js';
 import type { TransactionId } from '../wire/id.js';
 import type { ShareCopy, ShareReader } from './share-copy.js';
@@ -19,9 +19,17 @@ export class Snapshot implements ReadContext {
   /** @internal */
   readonly freshAt: Moment;
   readonly time: number;
+  /** The names of the shares that are open, but that it does not hold, because their group is down or cannot be reached. */
+  readonly unavailableShares: readonly string[];
 
   /** @internal */
-  constructor(time: number, copies: ReadonlyMap<string, ShareCopy>, freshAt: Moment) {
+  constructor(
+    time: number,
+    copies: ReadonlyMap<string, ShareCopy>,
+    freshAt: Moment,
+    unavailableShares: readonly string[] = [],
+  ) {
+    this.unavailableShares = unavailableShares;
     this.time = time;
     this.copies = copies;
     this.freshAt = freshAt;
@@ -45,13 +53,22 @@ export class Snapshot implements ReadContext {
   /** @internal */
   reader(share: string): ShareCopy {
     const copy = this.copies.get(share);
-    if (!copy) throw new ShareNotOpenError(share);
-    return copy;
+    if (copy) return copy;
+    throw this.unavailableShares.includes(share) ? new ShareUnavailableError(share) : new ShareNotOpenError(share);
+  }
+
+  /** @internal */
+  without(share: string): Snapshot {
+    const copies = new Map([...this.copies].filter(([name]) => name !== share));
+    const unavailable = this.unavailableShares.filter((name) => name !== share);
+    return new Snapshot(this.time, copies, this.freshAt, unavailable);
   }
 
   /** @internal A share that has been closed since is no change. */
-  hasChangedSince({ copies }: Snapshot): boolean {
-    return this.copies !== copies && [...this.copies].some(([name, copy]) => copy !== copies.get(name));
+  hasChangedSince({ copies, unavailableShares }: Snapshot): boolean {
+    if (this.copies === copies) return false;
+    if (String(this.unavailableShares) !== String(unavailableShares)) return true;
+    return [...this.copies].some(([name, copy]) => copy !== copies.get(name));
   }
 
   /** @internal */
@@ -64,4 +81,11 @@ export class Snapshot implements ReadContext {
 export interface Changes {
   readonly before: Snapshot;
   readonly after: Snapshot;
+  /** @internal What the watcher last saw of the shares that were unavailable before. */
+  readonly lastSeen?: ReadonlyMap<string, ShareCopy>;
+}
+
+/** @internal Returns the copy from which a share's changes are counted. For one that is back, that is the last one seen. */
+export function copyBefore({ before, lastSeen }: Changes, share: string): ShareCopy | undefined {
+  return before.copies.get(share) ?? lastSeen?.get(share);
 }

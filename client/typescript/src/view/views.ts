@@ -14,15 +14,23 @@ import { Snapshot } from './snapshot.js';
  * A frame's parts are *staged* as they come, and a broken link throws them away. Its end makes them the *received*
  * state, from which a new session resumes. That state is then *published*, unless some commit has arrived in one share
  * and is still a doubt in another.
+ *
+ * A share whose group is lost is *set aside*. To the frames that is a close, and its return is an open, so neither can tear a view.
+ * Snapshots leave it out as *unavailable* until it is back, and no doubt stands between it and the others.
  */
 export class Views {
   latest = new Snapshot(0, new Map(), new Moment());
   receivedTime = 0;
 
   readonly #staged = new Map<number, { name: string; tree: Tree }>();
-  readonly #stagedCommits = new Set<TransactionId>();
+  readonly #stagedCommits: [TransactionId, share: number][] = [];
   readonly #received = new Map<number, ShareCopy>();
-  #arrivedInPart = new Set<TransactionId>();
+  /** The names of the shares that snapshots leave out. Those that are neither received nor staged are aside. */
+  readonly #unavailable = new Map<number, string>();
+  /** The snapshot before the first that had an unavailable share, until all are back. */
+  #lastWhole: Snapshot | undefined;
+  /** For each commit that is still in doubt somewhere, the shares that have it. */
+  #arrivals = new Map<TransactionId, Set<number>>();
   #stagedCatchUp = false;
   /** The doubts that were open during a catch-up, which may have hidden their arrival in another share. */
   #perhapsArrived = new Set<TransactionId>();
@@ -31,7 +39,21 @@ export class Views {
 
   /** Whether frames have been received that the latest snapshot does not show. */
   get isHeldBack(): boolean {
-    return this.#arrivedInPart.size > 0 || (this.#perhapsArrived.size > 0 && this.#mayHaveHalfACommit());
+    return this.#wouldTear((share) => !this.#unavailable.has(share));
+  }
+
+  /** The newest snapshot in which no share was unavailable. */
+  get lastWhole(): Snapshot {
+    return this.#lastWhole ?? this.latest;
+  }
+
+  get sharesAside(): [id: number, name: string][] {
+    return [...this.#unavailable].filter(([id]) => !this.#received.has(id) && !this.#staged.has(id));
+  }
+
+  /** What a new session is asked to hold: the shares of the last whole frame, and those that are unavailable. */
+  get wantedShares(): number[] {
+    return [...new Set([...this.#received.keys(), ...this.#unavailable.keys()])];
   }
 
   /** The shares of the last whole frame. */
@@ -39,9 +61,11 @@ export class Views {
     return [...this.#received.keys()];
   }
 
-  /** The ids of the shares that the session has, by name, with those whose first copy is still to come. */
+  /** The ids of the shares that the session has, by name, with those that are aside, or whose first copy is still to come. */
   sessionShares(): Map<string, number> {
-    return new Map([...this.#received, ...this.#staged].map(([id, { name }]) => [name, id]));
+    const shares = new Map([...this.#received, ...this.#staged].map(([id, { name }]) => [name, id]));
+    for (const [id, name] of this.#unavailable) shares.set(name, id);
+    return shares;
   }
 
   /** Expects a copy of the share in the next frame. */
@@ -49,16 +73,25 @@ export class Views {
     this.#staged.set(id, { name, tree: undefined });
   }
 
-  drop(id: number): void {
+  drop(id: number, name: string): void {
     this.#staged.delete(id);
     this.#received.delete(id);
-    const { time, copies, freshAt } = this.latest;
-    this.latest = new Snapshot(time, new Map([...copies].filter(([, copy]) => copy.id !== id)), freshAt);
+    this.#unavailable.delete(id);
+    this.latest = this.latest.without(name);
+    this.#lastWhole = this.latest.unavailableShares.length > 0 ? this.#lastWhole?.without(name) : undefined;
+  }
+
+  /** Lets the frames go on without a received share. The latest snapshot keeps it until the next frame has come. */
+  setAside(id: number): void {
+    this.#unavailable.set(id, this.#received.get(id)!.name);
+    this.#staged.delete(id);
+    this.#received.delete(id);
+    this.#copiesChanged = true;
   }
 
   dropStaged(): void {
     this.#staged.clear();
-    this.#stagedCommits.clear();
+    this.#stagedCommits.length = 0;
     this.#stagedCatchUp = false;
   }
 
@@ -67,7 +100,7 @@ export class Views {
     if (!held) return;
     this.#stagedCatchUp ||= content !== 'entries';
     const input = new Reader(data);
-    const changes = content === 'entries' ? input.all((entry) => this.#readEntry(entry)).flat() : input.all(readChange);
+    const changes = content === 'entries' ? input.all((entry) => this.#readEntry(share, entry)).flat() : input.all(readChange);
     const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : held.tree);
     this.#staged.set(share, { name: held.name, tree });
   }
@@ -82,37 +115,56 @@ export class Views {
     if (probeSentAt?.isAfter(this.#freshAt)) this.#freshAt = probeSentAt;
     this.#findPartialCommits();
     this.dropStaged();
+    this.#showThoseThatAreBack();
     if (!this.isHeldBack) this.#publish();
   }
 
-  #readEntry(input: Reader) {
+  #readEntry(share: number, input: Reader) {
     input.varint(); // The commit's time.
     const id = readId(input);
     const changes = new Reader(input.bytes()).all(readChange);
-    if (changes.some((change) => !isReserved(change.key))) this.#stagedCommits.add(id);
+    if (changes.some((change) => !isReserved(change.key))) this.#stagedCommits.push([id, share]);
     return changes;
   }
 
   #findPartialCommits(): void {
     const inDoubt = [...this.#received.values()].flatMap((copy) => copy.doubts.map((doubt) => doubt.id));
-    this.#arrivedInPart = new Set(inDoubt.filter((id) => this.#arrivedInPart.has(id) || this.#stagedCommits.has(id)));
+    this.#arrivals = new Map(inDoubt.map((id) => [id, this.#arrivals.get(id) ?? new Set()]));
+    for (const [id, share] of this.#stagedCommits) this.#arrivals.get(id)?.add(share);
     this.#perhapsArrived = new Set(inDoubt.filter((id) => this.#stagedCatchUp || this.#perhapsArrived.has(id)));
   }
 
-  /** A catch-up names no commits, so a share that one writes must count as having it, unless it has the doubt too. */
-  #mayHaveHalfACommit(): boolean {
-    const lacksDoubt = (share: number, id: TransactionId) =>
-      this.#received.get(share)?.doubts.every((doubt) => doubt.id !== id);
-    return [...this.#received.values()]
+  /**
+   * A share may return with a commit that another still has in doubt, or the other way round. It then stays out a little longer, rather
+   * than hold back the view of all.
+   */
+  #showThoseThatAreBack(): void {
+    const back = [...this.#unavailable.keys()].filter((share) => this.#received.has(share));
+    if (back.length === 0 || this.#wouldTear(() => true)) return;
+    for (const share of back) this.#unavailable.delete(share);
+    this.#copiesChanged = true;
+  }
+
+  /** Tells whether a snapshot of some of the received shares might show a commit in one of them and its doubt in another. */
+  #wouldTear(isShown: (share: number) => boolean): boolean {
+    if (this.#arrivals.size === 0) return false;
+    const shown = new Map([...this.#received].filter(([share]) => isShown(share)));
+    // A catch-up names no commits, so a share that one writes must count as having it, unless it has the doubt too.
+    const lacksDoubt = (share: number, id: TransactionId) => shown.get(share)?.doubts.every((doubt) => doubt.id !== id);
+    return [...shown.values()]
       .flatMap((copy) => copy.doubts)
-      .some(({ id, otherShares }) => this.#perhapsArrived.has(id) && otherShares.some((s) => lacksDoubt(s, id)));
+      .some(
+        ({ id, otherShares }) =>
+          [...(this.#arrivals.get(id) ?? [])].some((share) => shown.has(share)) ||
+          (this.#perhapsArrived.has(id) && otherShares.some((share) => lacksDoubt(share, id))),
+      );
   }
 
   #publish(): void {
-    const copies = this.#copiesChanged
-      ? new Map([...this.#received.values()].map((copy) => [copy.name, copy]))
-      : this.latest.copies;
+    const shown = () => [...this.#received.values()].filter((copy) => !this.#unavailable.has(copy.id));
+    const copies = this.#copiesChanged ? new Map(shown().map((copy) => [copy.name, copy])) : this.latest.copies;
     this.#copiesChanged = false;
-    this.latest = new Snapshot(this.receivedTime, copies, this.#freshAt);
+    this.#lastWhole = this.#unavailable.size > 0 ? this.lastWhole : undefined;
+    this.latest = new Snapshot(this.receivedTime, copies, this.#freshAt, [...this.#unavailable.values()]);
   }
 }

@@ -8,13 +8,21 @@ export class LiveQuery<T> {
 
   constructor(private readonly query: (context: ReadContext) => T) {}
 
-  /** Returns the very same result while it is valid, or while the query meets a doubt. Before any, there is none. */
+  /**
+   * Returns the very same result while it is valid, or while the query meets a doubt. Before any, there is none. If the query fails on
+   * an unavailable share, this throws once, and there is no result until that share is back.
+   */
   resultIn(snapshot: Snapshot): { value: T } | undefined {
     if (this.#reads && !this.#reads.isOutdatedBy(snapshot)) return this.#result;
     const reads = new TrackedReads(snapshot);
     try {
       this.#result = { value: this.query(reads) };
     } catch (failure) {
+      if (reads.unavailable.size > 0) {
+        // The last result would be shown beside those of newer snapshots.
+        [this.#reads, this.#result] = [reads, undefined];
+        throw failure;
+      }
       if (!reads.inDoubt) throw failure;
     }
     this.#reads = reads;

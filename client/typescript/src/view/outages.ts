@@ -1,0 +1,45 @@
+import type { Connection } from '../connection/connection.js';
+import { Moment } from '../connection/moment.js';
+import { TUNING } from '../tuning.js';
+import type { Incoming } from '../wire/to-process.js';
+import type { Openings } from './openings.js';
+import type { Views } from './views.js';
+
+/**
+ * Decides when a share whose group is lost leaves the view, and when it is opened again. Both follow the gateway's pulses. No promise
+ * rests on this class: any share could be set aside at any moment.
+ */
+export class Outages {
+  #welcomedAt = new Moment();
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly views: Views,
+    private readonly openings: Openings,
+  ) {}
+
+  /** The hello has named the shares that are aside too, so that pulses report on them. */
+  onWelcome(): void {
+    this.#welcomedAt = new Moment();
+    this.#sendAside(this.views.sharesAside.map(([share]) => share));
+  }
+
+  onPulse({ unavailable }: Incoming<'pulse'>): void {
+    // After an outage of the whole cluster the groups come back one by one, and the later ones' shares should not all be copied anew.
+    if (unavailable.length > 0 && this.#welcomedAt.elapsedMs() >= TUNING.staleViewMs) this.#setAsideLostShares();
+    this.openings.askBack(this.views.sharesAside.filter(([share]) => !unavailable.includes(share)));
+  }
+
+  /** A process that can reach none of its shares has nothing to gain, and keeps its whole snapshot. */
+  #setAsideLostShares(): void {
+    const isOutOfReach = (share: number) => this.connection.isUnavailable(share);
+    if (!this.openings.isAsking && [...this.views.sessionShares().values()].every(isOutOfReach)) return;
+    const lost = this.views.receivedShares.filter(isOutOfReach);
+    for (const share of lost) this.views.setAside(share);
+    this.#sendAside(lost);
+  }
+
+  #sendAside(shares: number[]): void {
+    if (shares.length > 0) this.connection.send({ kind: 'setAside', shares });
+  }
+}
