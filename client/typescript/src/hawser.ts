@@ -88,7 +88,9 @@ export class Hawser {
    * newer snapshot: something that has moved could be in both. Inside a transaction's body it throws.
    */
   lastWholeSnapshot(): Snapshot {
-    requireOutsideBody('A transaction cannot read the last whole snapshot, as its commit would not be checked against it.');
+    requireOutsideBody(
+      'A transaction cannot read the last whole snapshot, as its commit would not be checked against it.',
+    );
     return this.#engine.views.lastWhole;
   }
 

@@ -49,6 +49,7 @@ const toGateway: ToGateway[] = [
   { kind: 'open', request: 1, names: ['yard/A', 'Å'], create: true },
   { kind: 'close', share: 300 },
   { kind: 'setAside', shares: [1, 300] },
+  { kind: 'reopen', request: 7, names: ['a'], views: [300] },
   { kind: 'listShares', request: 2, prefix: 'yard/' },
   { kind: 'submit', attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts } },
   {

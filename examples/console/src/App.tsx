@@ -15,7 +15,7 @@ export function App({ port }: { port: Port }) {
     <div className="app" data-state={state}>
       <Header port={port} state={state} />
       <main className="panel map-panel">
-        {state !== 'connected' && <CutOffBanner hawser={port.hawser} state={state} />}
+        <CutOffBanner hawser={port.hawser} state={state} />
         <PortMap port={port} moves={moves} onMove={startMove} />
       </main>
       <aside>

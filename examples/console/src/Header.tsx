@@ -1,5 +1,5 @@
 import type { ConnectionState, Hawser } from '@hawser/client';
-import { useSnapshotAge } from '@hawser/client/react';
+import { useSnapshotAge, useUnavailableShares } from '@hawser/client/react';
 import { useState } from 'react';
 import logo from './logo.svg';
 import type { Port } from './port/port';
@@ -30,6 +30,16 @@ export function Header({ port, state }: { port: Port; state: ConnectionState }) 
 }
 
 export function CutOffBanner({ hawser, state }: { hawser: Hawser; state: ConnectionState }) {
+  const unavailable = useUnavailableShares(hawser);
+  if (state !== 'disconnected' && unavailable.length > 0) {
+    return (
+      <p className="banner" role="alert">
+        Part of the port has no leader. The containers of {unavailable.join(', ')} are not shown, and moves there are
+        refused. The rest is live.
+      </p>
+    );
+  }
+  if (state === 'connected') return null;
   return (
     <p className="banner" role="alert">
       {state === 'degraded' ? 'Part of the port has no leader.' : 'Cut off from the cluster.'} This is the port as it

@@ -5,6 +5,7 @@ import type { Connection } from './connection.js';
 
 interface Replies {
   open: Incoming<'opened'>;
+  reopen: Incoming<'opened'>;
   listShares: Incoming<'shareNames'>;
   resolve: Incoming<'resolved'>;
   adopt: Incoming<'adopted'>;
@@ -31,7 +32,11 @@ export class Requests {
   constructor(private readonly connection: Connection) {}
 
   /** Calls back before the next message is handled, which a promise would not. Returns the request's number. */
-  send<Q extends Question>(question: Q, onEnd: (reply: Replies[Q['kind']] | Error) => void, isWanted = () => true): number {
+  send<Q extends Question>(
+    question: Q,
+    onEnd: (reply: Replies[Q['kind']] | Error) => void,
+    isWanted = () => true,
+  ): number {
     const request = (this.#lastNumber = (this.#lastNumber % 0x7fffffff) + 1);
     this.#byNumber.set(request, { question, onEnd: onEnd as Request['onEnd'], isWanted, isDueAgain: false });
     this.connection.send({ ...question, request });

@@ -227,7 +227,11 @@ export class Call<T> {
     delivery.start();
     // A large attempt is slow without any queue.
     const sentMs = performance.now() + delivery.message.length / BYTES_PER_MS;
-    await this.#awaitInFlight(draft, parts, () => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)));
+    await this.#awaitInFlight(
+      draft,
+      parts,
+      () => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)),
+    );
     this.#delivery = undefined;
     calls.release(delivery.message.length);
 
@@ -357,7 +361,8 @@ export class Call<T> {
   /** A call that depends on a lost group may wait until its deadline, and calls on the other shares need its room. */
   async #awaitInFlight(draft: Draft, parts: readonly Part[], condition: () => unknown): Promise<void> {
     const { connection } = this.calls;
-    const isStuck = () => this.#isOutOfSight(draft, parts) || parts.some(({ share }) => connection.isUnavailable(share));
+    const isStuck = () =>
+      this.#isOutOfSight(draft, parts) || parts.some(({ share }) => connection.isUnavailable(share));
     if (!(await this.waiter.until(() => condition() || isStuck())) || condition()) return;
     this.#ticket?.leave();
     this.#ticket = undefined;

@@ -5,7 +5,7 @@ import { RefusedError } from '../errors.js';
 import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
 import type { Incoming } from '../wire/to-process.js';
-import type { Views } from './views.js';
+import type { ShareAside, Views } from './views.js';
 
 /** A session's first message names every open share beside the token, and may have only 16 KiB. */
 const MAX_OPEN_SHARES = 2000;
@@ -114,8 +114,7 @@ export class Openings {
     if (inSession.size + this.#askedFor.size + lacking.length > MAX_OPEN_SHARES) {
       opening.end(new RefusedError(refused('tooLarge', `At most ${MAX_OPEN_SHARES} shares can be open at once.`)));
     } else if (lacking.length > 0) {
-      // A request that outlived its call would keep shortcuts from moving the view for as long as the group is down.
-      this.#ask(lacking, opening.create, opening.end, () => this.#waiting.has(opening));
+      this.#ask(lacking, opening);
     }
   }
 
@@ -123,31 +122,40 @@ export class Openings {
    * Asks for some shares that are aside, unless they are being asked for. If a group is lost again meanwhile, the request is
    * not repeated. The next pulse tells which shares are worth another.
    */
-  askBack(shares: readonly (readonly [id: number, name: string])[]): void {
-    const unasked = shares.filter(([, name]) => !this.#askedFor.has(name));
-    if (unasked.length === 0) return;
-    const onFailure = () => {
+  askBack(aside: readonly ShareAside[]): void {
+    const shares = aside.filter(({ copy }) => !this.#askedFor.has(copy.name));
+    if (shares.length === 0) return;
+    const [names, views] = [shares.map(({ copy }) => copy.name), shares.map(({ view }) => view)];
+    const onEnd = (reply: Incoming<'opened'> | Error) => {
       const open = this.views.sessionShares();
-      for (const [share, name] of unasked) if (!open.has(name)) this.connection.send({ kind: 'close', share });
+      for (const { copy } of shares) {
+        this.#askedFor.delete(copy.name);
+        // A share that has been closed meanwhile has lost its copy, so whoever wants it again must open it anew.
+        if (!open.has(copy.name)) this.connection.send({ kind: 'close', share: copy.id });
+        else if (!(reply instanceof Error)) this.views.rejoin(copy);
+      }
+      this.advance();
     };
-    const names = unasked.map(([, name]) => name);
-    this.#ask(names, false, onFailure, () => false);
+    this.beforeAsking();
+    for (const name of names) this.#askedFor.add(name);
+    this.requests.send({ kind: 'reopen', names, views }, onEnd, () => false);
   }
 
-  #ask(names: string[], create: boolean, onFailure: (failure: Error) => void, isWanted: () => boolean): void {
+  #ask(names: string[], opening: Opening): void {
     this.beforeAsking();
     for (const name of names) this.#askedFor.add(name);
     const onEnd = (reply: Incoming<'opened'> | Error) => {
       for (const name of names) this.#askedFor.delete(name);
       if (reply instanceof Error) {
-        onFailure(reply);
+        opening.end(reply);
         return this.advance();
       }
       if (reply.shares.length !== names.length) throw new MalformedError('other shares are opened than were asked for');
       names.forEach((name, i) => this.views.join(reply.shares[i]!, name));
       this.#closeUnwanted(names);
     };
-    this.requests.send({ kind: 'open', names, create }, onEnd, isWanted);
+    // A request that outlived its call would keep shortcuts from moving the view for as long as the group is down.
+    this.requests.send({ kind: 'open', names, create: opening.create }, onEnd, () => this.#waiting.has(opening));
   }
 
   #closeUnwanted(names: readonly string[]): void {

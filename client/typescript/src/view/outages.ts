@@ -21,13 +21,13 @@ export class Outages {
   /** The hello has named the shares that are aside too, so that pulses report on them. */
   onWelcome(): void {
     this.#welcomedAt = new Moment();
-    this.#sendAside(this.views.sharesAside.map(([share]) => share));
+    this.#sendAside(this.views.sharesAside.map(({ copy }) => copy.id));
   }
 
   onPulse({ unavailable }: Incoming<'pulse'>): void {
-    // After an outage of the whole cluster the groups come back one by one, and the later ones' shares should not all be copied anew.
+    // After an outage of the whole cluster the groups come back one by one, and a later one's shares should not leave for that moment.
     if (unavailable.length > 0 && this.#welcomedAt.elapsedMs() >= TUNING.staleViewMs) this.#setAsideLostShares();
-    this.openings.askBack(this.views.sharesAside.filter(([share]) => !unavailable.includes(share)));
+    this.openings.askBack(this.views.sharesAside.filter(({ copy }) => !unavailable.includes(copy.id)));
   }
 
   /** A process that can reach none of its shares has nothing to gain, and keeps its whole snapshot. */

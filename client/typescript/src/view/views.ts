@@ -8,6 +8,12 @@ import type { Incoming } from '../wire/to-process.js';
 import { ShareCopy } from './share-copy.js';
 import { Snapshot } from './snapshot.js';
 
+/** A share's copy at the view at which it was set aside. It is kept only so that its return can be a net change. */
+export interface ShareAside {
+  readonly copy: ShareCopy;
+  readonly view: number;
+}
+
 /**
  * Turns frames into snapshots.
  *
@@ -25,8 +31,8 @@ export class Views {
   readonly #staged = new Map<number, { name: string; tree: Tree }>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
   readonly #received = new Map<number, ShareCopy>();
-  /** The names of the shares that snapshots leave out. Those that are neither received nor staged are aside. */
-  readonly #unavailable = new Map<number, string>();
+  /** The shares that snapshots leave out. Those that are neither received nor staged are aside. */
+  readonly #unavailable = new Map<number, ShareAside>();
   /** The snapshot before the first that had an unavailable share, until all are back. */
   #lastWhole: Snapshot | undefined;
   /** For each commit that is still in doubt somewhere, the shares that have it. */
@@ -47,8 +53,10 @@ export class Views {
     return this.#lastWhole ?? this.latest;
   }
 
-  get sharesAside(): [id: number, name: string][] {
-    return [...this.#unavailable].filter(([id]) => !this.#received.has(id) && !this.#staged.has(id));
+  get sharesAside(): ShareAside[] {
+    return [...this.#unavailable.values()].filter(
+      ({ copy }) => !this.#received.has(copy.id) && !this.#staged.has(copy.id),
+    );
   }
 
   /** What a new session is asked to hold: the shares of the last whole frame, and those that are unavailable. */
@@ -64,13 +72,19 @@ export class Views {
   /** The ids of the shares that the session has, by name, with those that are aside, or whose first copy is still to come. */
   sessionShares(): Map<string, number> {
     const shares = new Map([...this.#received, ...this.#staged].map(([id, { name }]) => [name, id]));
-    for (const [id, name] of this.#unavailable) shares.set(name, id);
+    for (const [id, { copy }] of this.#unavailable) shares.set(copy.name, id);
     return shares;
   }
 
   /** Expects a copy of the share in the next frame. */
   join(id: number, name: string): void {
     this.#staged.set(id, { name, tree: undefined });
+  }
+
+  /** Expects in the next frame what has changed in a share since it was set aside. */
+  rejoin({ id, name, tree }: ShareCopy): void {
+    this.#staged.set(id, { name, tree });
+    this.#stagedCatchUp = true;
   }
 
   drop(id: number, name: string): void {
@@ -83,7 +97,7 @@ export class Views {
 
   /** Lets the frames go on without a received share. The latest snapshot keeps it until the next frame has come. */
   setAside(id: number): void {
-    this.#unavailable.set(id, this.#received.get(id)!.name);
+    this.#unavailable.set(id, { copy: this.#received.get(id)!, view: this.receivedTime });
     this.#staged.delete(id);
     this.#received.delete(id);
     this.#copiesChanged = true;
@@ -100,7 +114,8 @@ export class Views {
     if (!held) return;
     this.#stagedCatchUp ||= content !== 'entries';
     const input = new Reader(data);
-    const changes = content === 'entries' ? input.all((entry) => this.#readEntry(share, entry)).flat() : input.all(readChange);
+    const changes =
+      content === 'entries' ? input.all((entry) => this.#readEntry(share, entry)).flat() : input.all(readChange);
     const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : held.tree);
     this.#staged.set(share, { name: held.name, tree });
   }
@@ -165,6 +180,7 @@ export class Views {
     const copies = this.#copiesChanged ? new Map(shown().map((copy) => [copy.name, copy])) : this.latest.copies;
     this.#copiesChanged = false;
     this.#lastWhole = this.#unavailable.size > 0 ? this.lastWhole : undefined;
-    this.latest = new Snapshot(this.receivedTime, copies, this.#freshAt, [...this.#unavailable.values()]);
+    const unavailable = [...this.#unavailable.values()].map(({ copy }) => copy.name);
+    this.latest = new Snapshot(this.receivedTime, copies, this.#freshAt, unavailable);
   }
 }

@@ -7,6 +7,7 @@ const VERSION = 3;
 /** The messages that get one reply, without the number that pairs them with it. */
 export type Question =
   | { kind: 'open'; names: readonly string[]; create: boolean }
+  | { kind: 'reopen'; names: readonly string[]; views: readonly number[] }
   | { kind: 'listShares'; prefix: string }
   | { kind: 'resolve'; id: TransactionId }
   | { kind: 'adopt'; id: TransactionId; adopter: bigint }
@@ -60,6 +61,12 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.list(message.names, (to, name) => to.string(name)).bool(message.create);
     case 'close':
       return out.byte(3).varint(message.share);
+    case 'reopen':
+      out
+        .byte(29)
+        .varint(message.request)
+        .list(message.names, (to, name) => to.string(name));
+      return out.list(message.views, (to, view) => to.varint(view));
     case 'setAside':
       return out.byte(28).list(message.shares, (to, share) => to.varint(share));
     case 'listShares':

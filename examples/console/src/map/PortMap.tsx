@@ -1,5 +1,5 @@
 import type { ReadContext } from '@hawser/client';
-import { useLiveQuery } from '@hawser/client/react';
+import { useLiveQuery, useUnavailableShares } from '@hawser/client/react';
 import { type PointerEvent, useMemo, useState } from 'react';
 import type { Order } from '../moves/move';
 import type { Move } from '../moves/useMoves';
@@ -36,7 +36,9 @@ export function PortMap({
 }) {
   const { hawser, areas } = port;
   const geometry = useMemo(() => new Geometry(areas), [areas]);
-  const standings = useLiveQuery(hawser, (now) => standingsIn(now, areas), [areas]) ?? [];
+  const unavailable = useUnavailableShares(hawser);
+  const available = useMemo(() => areas.filter((area) => !unavailable.includes(area.share)), [areas, unavailable]);
+  const standings = useLiveQuery(hawser, (now) => standingsIn(now, available), [available]) ?? [];
   const [pointer, setPointer] = useState<Point>();
   const [held, setHeld] = useState<Standing>();
 
@@ -108,7 +110,7 @@ export function PortMap({
           />
         )}
       </svg>
-      <Caption standing={held ?? standingAt(pointedAt)} boxes={standings.length} shares={areas.length} />
+      <Caption standing={held ?? standingAt(pointedAt)} boxes={standings.length} shares={available.length} />
     </>
   );
 }

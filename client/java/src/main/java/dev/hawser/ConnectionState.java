@@ -5,8 +5,8 @@ public enum ConnectionState {
     /** A gateway is answering. */
     CONNECTED,
     /**
-     * A gateway is answering, but cannot reach the group of some open share. Commits to that share are refused, and the
-     * view stands still until the group is back or the share is closed. Other gateways are tried meanwhile.
+     * A gateway is answering, but cannot reach the group of some open share. Commits to that share are refused. If
+     * there are other shares, the view moves on with those, and {@linkplain Snapshot#unavailableShares names the ones that it lacks}. Other gateways are tried meanwhile.
      */
     DEGRADED,
     /** No gateway is answering, and the library keeps trying. Local reads work; commits end as refused. */

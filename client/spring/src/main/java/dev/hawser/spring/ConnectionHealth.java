@@ -1,21 +1,30 @@
 package dev.hawser.spring;
 
+import dev.hawser.Snapshot;
+import java.util.List;
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import java.util.Map;
 
 /** How a connection is doing. It is found without asking the cluster, so a health check never waits. */
-record ConnectionHealth(ConnectionState state, long snapshotAgeMillis) {
+record ConnectionHealth(ConnectionState state, long snapshotAgeMillis, List<String> unavailableShares) {
+    /** A view that moves on has news several times in so long. */
+    private static final long FRESH_MILLIS = 2_000;
+
     static ConnectionHealth of(Hawser hawser) {
-        return new ConnectionHealth(hawser.state(), hawser.snapshot().age().toMillis());
+        Snapshot snapshot = hawser.snapshot();
+        return new ConnectionHealth(hawser.state(), snapshot.age().toMillis(), snapshot.unavailableShares());
     }
 
-    /** A degraded connection is down too, as its view stands still and some commits are refused. */
+    /**
+     * A degraded connection is up while its view moves on with its other shares. A lost group is lost to every instance of a service, so
+     * taking them out of service for it would spread the outage to all shares.
+     */
     boolean isUp() {
-        return state == ConnectionState.CONNECTED;
+        return state == ConnectionState.CONNECTED || (state == ConnectionState.DEGRADED && snapshotAgeMillis < FRESH_MILLIS);
     }
 
     Map<String, Object> details() {
-        return Map.of("state", state.name(), "snapshotAgeMillis", snapshotAgeMillis);
+        return Map.of("state", state.name(), "snapshotAgeMillis", snapshotAgeMillis, "unavailableShares", unavailableShares);
     }
 }

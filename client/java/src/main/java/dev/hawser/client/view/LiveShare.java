@@ -24,7 +24,7 @@ final class LiveShare {
         ADRIFT,
         /** It is unavailable, and the session's frames go on without it. */
         ASIDE,
-        /** It was adrift or aside, and the next frame brings a new copy. */
+        /** It was adrift or aside, and the next frame brings it up to date. */
         REJOINING
     }
 
@@ -36,6 +36,9 @@ final class LiveShare {
 
     /** Whether views leave it out. That lasts from when it is set aside until it follows the frames again, and fits the other shares. */
     boolean unavailable;
+
+    /** The view that its copy is at, while it is aside. */
+    long asideAt;
 
     /** Whether the gateway has been asked to bring it back from aside, and has not answered. */
     boolean askedBack;
@@ -66,8 +69,9 @@ final class LiveShare {
         return copy;
     }
 
+    /** Those of a copy that has been set aside do not count, as no view will hold it. */
     List<Doubt> doubts() {
-        return copy.doubts();
+        return unavailable && standing != Standing.CURRENT ? List.of() : copy.doubts();
     }
 
     boolean hasInDoubt(TxId id) {
@@ -121,11 +125,17 @@ final class LiveShare {
         endStaging();
     }
 
-    /** Lets go of the copy. It comes back as a new one. */
-    void setAside() {
+    /** Expects all that has changed since it was set aside. */
+    void stageCatchUp() {
+        staging = true;
+        stagedCatchUp = true;
+    }
+
+    /** Stops following the frames, which have reached the view. The copy is kept only so that its return can be a net change. */
+    void setAside(long view) {
+        asideAt = standing == Standing.CURRENT ? view : asideAt;
         standing = Standing.ASIDE;
         unavailable = true;
-        copy = ShareCopy.of(handle.name(), Pages.EMPTY);
         dropStaged();
     }
 

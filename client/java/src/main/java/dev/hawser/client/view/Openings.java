@@ -123,8 +123,39 @@ public final class Openings {
         }
     }
 
-    /** Asks for shares to join the session. None of them may be in its frames, or be asked for already. */
-    Requests.Request ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
+    /**
+     * Asks for shares that are aside. If a group is lost again meanwhile, the request is not repeated, and the next pulse tells which
+     * shares are worth another.
+     */
+    void askBack(List<LiveShare> shares) {
+        List<String> names = shares.stream().map(share -> share.handle.name()).toList();
+        List<Long> times = shares.stream().map(share -> share.asideAt).toList();
+        beforeAsking.run();
+        Requests.Request request = requests.send(
+                        number -> new ToGateway.Reopen(number, names, times),
+                        ToProcess.Opened.class,
+                        opened -> onAnswerAbout(shares, true),
+                        problem -> onAnswerAbout(shares, false))
+                .retryOnlyWhile(() -> false);
+        shares.forEach(share -> share.askedBack = true);
+        names.forEach(name -> askedFor.put(name, request));
+    }
+
+    /** A share that has been closed meanwhile has lost its copy, so whoever wants it again must open it anew. */
+    private void onAnswerAbout(List<LiveShare> shares, boolean areBack) {
+        for (LiveShare share : shares) {
+            share.askedBack = false;
+            askedFor.remove(share.handle.name());
+            if (views.named(share.handle.name()) == null) {
+                views.sendClose(share);
+            } else if (areBack) {
+                views.rejoin(share);
+            }
+        }
+        advance();
+    }
+
+    private Requests.Request ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
         beforeAsking.run();
         Requests.Request request = requests.send(
                 number -> new ToGateway.Open(number, names, create),

@@ -3,8 +3,6 @@ package dev.hawser.client.view;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.wire.Problem;
-import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +27,7 @@ public final class Outages {
      * Makes the policy for one connection.
      *
      * @param graceMicros how long a new session keeps all its shares. After an outage of the whole cluster the groups come back one
-     *     by one, and it would else make every process copy the later ones' shares anew
+     *     by one, and a later one's shares should not leave the view for that moment
      */
     public Outages(Loop loop, Connection connection, Views views, Openings openings, long graceMicros) {
         this.loop = loop;
@@ -52,7 +50,8 @@ public final class Outages {
                 .filter(share -> !share.askedBack && !outOfReach.contains(share.handle.id()))
                 .toList();
         if (!back.isEmpty()) {
-            askBack(back);
+            LOG.info("{} can be reached again.", namesOf(back));
+            openings.askBack(back);
         }
     }
 
@@ -69,24 +68,6 @@ public final class Outages {
 
     private boolean isOutOfReach(LiveShare share) {
         return connection.isUnavailable(share.handle.id());
-    }
-
-    /** If a group is lost again meanwhile, the request is not repeated. The next pulse tells which shares are worth another. */
-    private void askBack(List<LiveShare> shares) {
-        LOG.info("{} can be reached again.", namesOf(shares));
-        shares.forEach(share -> share.askedBack = true);
-        openings.ask(namesOf(shares), false, problem -> onNotBack(shares, problem))
-                .retryOnlyWhile(() -> false);
-    }
-
-    private void onNotBack(List<LiveShare> shares, Problem problem) {
-        LOG.debug("{} are not back yet. {}", namesOf(shares), problem.text());
-        for (LiveShare share : shares) {
-            share.askedBack = false;
-            if (views.named(share.handle.name()) == null) {
-                connection.send(new ToGateway.Close(share.handle.id()));
-            }
-        }
     }
 
     private static List<String> namesOf(List<LiveShare> shares) {

@@ -117,7 +117,7 @@ public final class Views {
                 measured.writeVarint(share.handle.id());
                 resumed.add(share.handle.id());
             } else if (share.unavailable) {
-                share.setAside();
+                share.setAside(receivedTime);
             } else {
                 share.standing = Standing.ADRIFT;
                 adrift.add(share);
@@ -145,7 +145,7 @@ public final class Views {
             if (share.standing == Standing.JOINING) {
                 forget(share);
             } else if (share.standing == Standing.REJOINING && share.unavailable) {
-                share.setAside();
+                share.setAside(receivedTime);
             }
         }
         clearFrame();
@@ -226,7 +226,7 @@ public final class Views {
 
     /** Has the frames go on without some current shares. The view keeps them until the next frame has come. */
     void setAside(List<LiveShare> lost) {
-        lost.forEach(LiveShare::setAside);
+        lost.forEach(share -> share.setAside(receivedTime));
         unavailable.addAll(lost);
         staging.removeAll(lost);
         layoutStale = true;
@@ -312,9 +312,16 @@ public final class Views {
         } else {
             ByteReader.require(share.handle.id() == id, "a share has changed its id");
             share.standing = Standing.REJOINING;
-            share.askedBack = false;
         }
         share.stageEmptyCopy();
+        staging.add(share);
+        stagedCatchUp = true;
+    }
+
+    /** Expects what has changed in a share that was aside in the next frame. */
+    void rejoin(LiveShare share) {
+        share.standing = Standing.REJOINING;
+        share.stageCatchUp();
         staging.add(share);
         stagedCatchUp = true;
     }
@@ -332,8 +339,12 @@ public final class Views {
         }
         // A close must not cross the answer to an open. Whoever has asked for the share closes it afterwards.
         if (share.standing != Standing.ADRIFT && !share.askedBack) {
-            connection.send(new ToGateway.Close(share.handle.id()));
+            sendClose(share);
         }
+    }
+
+    void sendClose(LiveShare share) {
+        connection.send(new ToGateway.Close(share.handle.id()));
     }
 
     /**

@@ -78,12 +78,27 @@ public sealed interface ToGateway extends Message {
 
     /**
      * Takes shares out of the session's frames, so that those can move on without them. Pulses still name them while their group
-     * cannot be reached, and an {@code Open} brings them back.
+     * cannot be reached, and {@code Reopen} brings them back.
      */
     record SetAside(List<Integer> shares) implements ToGateway {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(28).writeInts(shares);
+        }
+    }
+
+    /**
+     * Opens shares of which the process has kept old copies. It is answered like {@code Open}, and the frame brings what has changed since.
+     *
+     * @param views for each name, the view at which the copy was left
+     */
+    record Reopen(int request, List<String> names, List<Long> views) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(29)
+                    .writeVarint(request)
+                    .writeStrings(names)
+                    .writeList(views, (Long view, ByteWriter list) -> list.writeVarint(view));
         }
     }
 
@@ -292,6 +307,8 @@ public sealed interface ToGateway extends Message {
             case 20 -> new Waited(TxId.read(in), in.readVarint());
             case 24 -> new MayMove(in.readList(ByteReader::readString));
             case 28 -> new SetAside(in.readList(ByteReader::readInt));
+            case 29 ->
+                new Reopen(in.readInt(), in.readList(ByteReader::readString), in.readList(ByteReader::readVarint));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -80,6 +80,7 @@ class WireVectorsTest {
         messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
         messages.put("close", new ToGateway.Close(300));
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
+        messages.put("reopen", new ToGateway.Reopen(7, List.of("a"), List.of(300L)));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));

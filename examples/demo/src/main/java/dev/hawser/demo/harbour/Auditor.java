@@ -1,5 +1,6 @@
 package dev.hawser.demo.harbour;
 
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.InDoubtException;
 import dev.hawser.Snapshot;
 import java.util.HashSet;
@@ -26,8 +27,8 @@ final class Auditor {
         try {
             faultIn(view).ifPresent(fault -> violation = fault);
             views.incrementAndGet();
-        } catch (InDoubtException unreadable) {
-            // The commit that settles the doubt brings another view.
+        } catch (InDoubtException | ShareUnavailableException unreadable) {
+            // The end of the doubt, or the return of the share, brings another view.
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.demo.harbour;
 
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Hawser;
 import dev.hawser.InDoubtException;
 import dev.hawser.Outcome;
@@ -60,7 +61,7 @@ final class Traffic implements AutoCloseable {
                 return true;
             });
             commits.add(outcome instanceof Outcome.Committed ? 1 : 0);
-        } catch (InDoubtException whileBrowsing) {
+        } catch (InDoubtException | ShareUnavailableException whileBrowsing) {
             // The job is skipped, and the next one looks again.
         } catch (RuntimeException failure) {
             onFailure.accept(failure);

@@ -1,6 +1,7 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.kernel.runtime.Micros;
+import org.jspecify.annotations.Nullable;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
 import dev.hawser.server.admin.ClusterStatus.HotObject;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
@@ -100,6 +101,11 @@ final class StatusDigest {
             if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {
                 problems.add(reply.report().heap().describe(server.id()));
             }
+            List<Integer> outOfReach = reply == null ? List.of() : ledButOutOfReach(reply.report().gateway());
+            if (!outOfReach.isEmpty()) {
+                problems.add("gateway %d cannot reach groups %s, so their shares are unavailable to its processes. Check its network"
+                        .formatted(server.id(), outOfReach));
+            }
             List<Integer> behind = groups.stream()
                     .filter(group -> group.isFarBehind(server.id()))
                     .map(group -> group.entry.number())
@@ -136,6 +142,14 @@ final class StatusDigest {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }
         return problems;
+    }
+
+    /** A group that has no leader is reported once, and not for each gateway. */
+    private List<Integer> ledButOutOfReach(@Nullable GatewayReport gateway) {
+        return groups.stream()
+                .filter(group -> gateway != null && group.leader() != 0 && gateway.unreachableGroups().contains(group.entry.number()))
+                .map(group -> group.entry.number())
+                .toList();
     }
 
     private ServerStatus describe(ServerEntry server) {

@@ -78,6 +78,11 @@ final class Onlooker {
         Set<Integer> shares = new TreeSet<>();
         Set<Integer> doubted = new TreeSet<>();
         for (Block block : blocks) {
+            if (snapshot.unavailableShares().contains(block.share().name())) {
+                // Like a doubt, it says itself that it cannot tell.
+                doubted.add(block.number());
+                continue;
+            }
             shares.add(block.number());
             List<Runnable> reads = new ArrayList<>(List.of(
                     () -> calls.scan(block, 0, Step.SLOTS, Step.SLOTS),

@@ -28,6 +28,7 @@ final class Warehouse {
 
     private final Hawser hawser;
     private final Recorder recorder;
+    private final String shareName;
     private final SharedMap<String, String> bays;
     private final SharedCounter checksum;
     private Snapshot held;
@@ -35,6 +36,7 @@ final class Warehouse {
     Warehouse(Hawser hawser, Share share, Recorder recorder) {
         this.hawser = hawser;
         this.recorder = recorder;
+        this.shareName = share.name();
         this.bays = share.map("bays", String.class);
         this.checksum = share.counter("checksum");
         this.held = hawser.snapshot();
@@ -75,6 +77,9 @@ final class Warehouse {
     }
 
     private void count(Snapshot snapshot, Random dice) {
+        if (snapshot.unavailableShares().contains(shareName)) {
+            return;
+        }
         Map<String, String> all = bays.scan(snapshot, bay(0), null, BAYS + 1);
         long sum = all.entrySet().stream()
                 .mapToLong(entry -> hash(entry.getKey(), entry.getValue()))

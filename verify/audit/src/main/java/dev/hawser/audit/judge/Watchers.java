@@ -25,6 +25,7 @@ final class Watchers {
     private final NavigableMap<Long, Event.Viewed> snapshots = new TreeMap<>();
     private final Set<String> told = new HashSet<>();
     private final Map<String, Long> lastWriteTimes = new HashMap<>();
+    private final Map<Integer, Long> lastSeenAt = new HashMap<>();
     private long lastVisibleFrom;
 
     private Watchers(History history, Model model, Verdict verdict, NavigableMap<Long, List<Work>> commits) {
@@ -67,6 +68,7 @@ final class Watchers {
         for (int i = 1; i < calls.size(); i++) {
             Event.Viewed before = calls.get(i - 1).view();
             Event.Delivered call = calls.get(i);
+            before.shares().forEach(share -> lastSeenAt.put(share, before.time()));
             if (call.view().time() < before.time()) {
                 continue;
             }
@@ -145,9 +147,11 @@ final class Watchers {
     private void checkKeys(Event.Viewed before, Event.Delivered call) {
         List<String> missed = new ArrayList<>();
         for (int share : call.view().shares()) {
+            // A share that is back is compared with what the watcher last saw of it.
+            long seenAt = lastSeenAt.getOrDefault(share, before.time());
             for (int slot = 0; slot < Step.SLOTS; slot++) {
                 String object = share + "/" + Step.slot(slot);
-                boolean differs = !model.valueAt(object, before.time())
+                boolean differs = !model.valueAt(object, seenAt)
                         .equals(model.valueAt(object, call.view().time()));
                 if (differs
                         && !call.changed().contains(object)

@@ -36,11 +36,11 @@ final class Frame {
     /** Makes the frame to a view. Each share gets its entries, or a net change or a fresh copy if the tail does not reach back far enough. */
     static Frame of(Capture capture, long view, Counts counts) {
         var frame = new Frame(view);
-        long oldView = capture.oldView();
         for (Capture.Source source : capture.sourcesThrough(view)) {
+            long oldView = source.oldView();
             ShareWindow window = source.window();
             Entries entries = window.tail().through(view);
-            if (source.joining() || oldView < window.base().horizon()) {
+            if (oldView == Capture.NO_COPY || oldView < window.base().horizon()) {
                 counts.freshCopies++;
                 frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), entries));
             } else if (oldView < window.baseTime()) {

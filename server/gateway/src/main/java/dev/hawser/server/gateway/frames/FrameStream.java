@@ -49,6 +49,7 @@ public final class FrameStream {
 
     private boolean stirred;
     private long probeUnderWay;
+    private int lostGroups;
 
     /**
      * Starts with shares of which the process has a copy at the view, and takes over the holds on them.
@@ -78,9 +79,13 @@ public final class FrameStream {
         this.beat = watches ? pacer.onBeat(this::onBeat) : Timer.NONE;
     }
 
-    /** Has the shares join at one frame, or fails the request. It takes over the holds on them. */
-    public void join(int request, List<OpenShare> shares) {
-        joins.add(request, shares);
+    /**
+     * Has the shares join at one frame, or fails the request. It takes over the holds on them.
+     *
+     * @param views for each share, the view of the old copy that the process has. It is empty if there are no such copies
+     */
+    public void join(int request, List<OpenShare> shares, List<Long> views) {
+        joins.add(request, shares, views);
     }
 
     public void closeShare(int id) {
@@ -121,10 +126,6 @@ public final class FrameStream {
                 + (int) joining.stream()
                         .filter(share -> aside.get(share.id()) == null)
                         .count();
-    }
-
-    public int asideCount() {
-        return aside.size();
     }
 
     public void allowWriting(Predicate<String> writable) {
@@ -258,7 +259,19 @@ public final class FrameStream {
         aside.clear();
     }
 
+    /** The view stands still until the process has heard that a group is lost, so that news does not wait for its next probe. */
+    private void tellOfLostGroups() {
+        int lost = open.countUnreachableGroups();
+        if (lost > lostGroups) {
+            outlet.send(new ToProcess.Pulse(0, routes.hub().loggedTime(), unavailableShares()));
+        }
+        lostGroups = lost;
+    }
+
     private void onBeat() {
+        if (watches) {
+            tellOfLostGroups();
+        }
         if (!joins.isEmpty()) {
             joins.failHopeless();
         }

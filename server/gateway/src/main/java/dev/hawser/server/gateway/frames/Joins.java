@@ -12,7 +12,9 @@ import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The opens of one session that wait for their shares to be ready. Frames of the other shares go on meanwhile. */
@@ -43,6 +45,7 @@ final class Joins {
         final int request;
         final List<Integer> ids;
         final ShareSet shares = new ShareSet();
+        final Map<Integer, Long> viewsOfCopies = new HashMap<>();
         final long round;
         final long askedAtMicros;
         boolean chasing;
@@ -66,8 +69,11 @@ final class Joins {
         this.wake = wake;
     }
 
-    void add(int request, List<OpenShare> shares) {
+    void add(int request, List<OpenShare> shares, List<Long> views) {
         var join = new Join(request, shares, routes.hub().round(), routes.loop().nowMicros());
+        for (int i = 0; i < views.size(); i++) {
+            join.viewsOfCopies.put(shares.get(i).id(), views.get(i));
+        }
         waiting.add(join);
         for (GroupProgress group : join.shares.groups()) {
             routes.hub().askLatestSoon(group);
@@ -101,7 +107,8 @@ final class Joins {
     }
 
     private boolean admit(Join join, Capture capture, long namedRound) {
-        long needed = capture.tryJoin(join.shares.shares(), join.shares.latestAfter(Math.max(join.round, namedRound)));
+        long needed = capture.tryJoin(
+                join.shares.shares(), join.viewsOfCopies, join.shares.latestAfter(Math.max(join.round, namedRound)));
         if (needed == 0) {
             Arrays.stream(join.shares.shares()).forEach(open::add);
             join.ids.forEach(aside::remove);

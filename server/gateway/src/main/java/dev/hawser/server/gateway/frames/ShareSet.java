@@ -142,6 +142,14 @@ final class ShareSet {
         }
     }
 
+    int countUnreachableGroups() {
+        int count = 0;
+        for (GroupProgress group : groups()) {
+            count += group.isUnreachable() ? 1 : 0;
+        }
+        return count;
+    }
+
     @Nullable
     GroupProgress unreachableGroup() {
         return Arrays.stream(groups())

@@ -23,17 +23,18 @@ import org.jspecify.annotations.Nullable;
  * cannot be wound back, so a frame may reach no lower than any base that it needs. Nor may it reach lower than the process's last view.
  */
 public final class Capture {
-    /** What one share adds to the frame. A share that is joining needs a whole copy. */
-    public record Source(int share, ShareWindow window, boolean joining) {}
+    /** Stands for the view of a copy that the process does not have. */
+    public static final long NO_COPY = -1;
 
-    private final long oldView;
+    /** What one share adds to the frame: all that has changed since the view of the process's copy. */
+    public record Source(int share, ShareWindow window, long oldView) {}
+
     private final List<Source> sources = new ArrayList<>();
     private long lowest;
     private long highest;
     private long newestEntry;
 
     private Capture(long oldView, long closed) {
-        this.oldView = oldView;
         this.lowest = oldView;
         this.highest = closed;
     }
@@ -48,7 +49,7 @@ public final class Capture {
                 return null;
             }
             if (window.lastTime() > view) {
-                capture.sources.add(new Source(share.id(), window, false));
+                capture.sources.add(new Source(share.id(), window, view));
                 capture.lowest = Math.max(capture.lowest, window.baseTime());
                 capture.newestEntry = Math.max(capture.newestEntry, window.lastTime());
             }
@@ -79,11 +80,12 @@ public final class Capture {
     /**
      * Adds new shares, if there is a view that suits them as well.
      *
+     * @param viewsOfCopies by id, the views at which the process has left its old copies of some of them
      * @param earliest the lowest view at which they may join
      * @return 0 if they were added; or else the time that all groups must close first, which may be {@link
      *     GroupProgress#UNKNOWN}
      */
-    public long tryJoin(OpenShare[] joining, long earliest) {
+    public long tryJoin(OpenShare[] joining, Map<Integer, Long> viewsOfCopies, long earliest) {
         long newHighest = Math.min(highest, closedTimeOf(joining));
         long newLowest = Math.max(lowest, earliest);
         Map<Integer, Source> added = new LinkedHashMap<>();
@@ -92,8 +94,9 @@ public final class Capture {
             if (window == null) {
                 return GroupProgress.UNKNOWN;
             }
-            newLowest = Math.max(newLowest, window.baseTime());
-            added.put(share.id(), new Source(share.id(), window, true));
+            long oldView = viewsOfCopies.getOrDefault(share.id(), NO_COPY);
+            newLowest = Math.max(newLowest, Math.max(oldView, window.baseTime()));
+            added.put(share.id(), new Source(share.id(), window, oldView));
         }
         if (newLowest > newHighest || newLowest == GroupProgress.UNKNOWN) {
             return newLowest;
@@ -103,10 +106,6 @@ public final class Capture {
         lowest = newLowest;
         highest = newHighest;
         return 0;
-    }
-
-    public long oldView() {
-        return oldView;
     }
 
     public long lowest() {

@@ -61,7 +61,10 @@ final class Requests {
 
     void take(ToGateway message, int bytes) {
         if (message instanceof Open open) {
-            open(open, bytes);
+            open(open, List.of(), bytes);
+        } else if (message instanceof ToGateway.Reopen reopen) {
+            ByteReader.require(reopen.views().size() == reopen.names().size(), "a share that is reopened has no view");
+            open(new Open(reopen.request(), reopen.names(), false), reopen.views(), bytes);
         } else if (message instanceof Resolve resolve) {
             resolve(resolve, bytes);
         } else if (message instanceof ToGateway.Adopt adopt) {
@@ -75,7 +78,8 @@ final class Requests {
         }
     }
 
-    private void open(Open open, int bytes) {
+    /** Takes the views of the copies that the process has of the shares, or none if it has no copies. */
+    private void open(Open open, List<Long> views, int bytes) {
         List<String> names = open.names();
         if (names.isEmpty() || names.size() > MAX_SHARES) {
             fail(open.request(), new Problem(Code.INVALID, "an open names from 1 to " + MAX_SHARES + " shares"));
@@ -83,7 +87,8 @@ final class Requests {
         }
         if (admit(open.request(), bytes, Rights.lacking(caller.identity(), Right.READ, names))) {
             // An open that is held back keeps its room in the budget.
-            Answer<List<ShareEntry>> joining = answer(open.request(), bytes, shares -> join(open.request(), shares));
+            Answer<List<ShareEntry>> joining =
+                    answer(open.request(), bytes, shares -> join(open.request(), shares, views));
             Answer<List<ShareEntry>> found =
                     Answer.of(shares -> referrals.admit(shares, () -> joining.accept(shares)), joining::fail);
             if (open.create()) {
@@ -111,7 +116,7 @@ final class Requests {
         services.catalog().find(uncreatable, false, loop, Answer.of(existing -> create.run(), onProblem));
     }
 
-    private void join(int request, List<ShareEntry> shares) {
+    private void join(int request, List<ShareEntry> shares, List<Long> views) {
         // The token may have been renewed while the directory was asked.
         Problem problem = Rights.lacking(caller.identity(), Right.READ, Rights.names(shares));
         if (problem != null) {
@@ -119,7 +124,7 @@ final class Requests {
         } else if (frames.heldCountWith(shares) > maxOpenShares) {
             fail(request, new Problem(Code.INVALID, "a session may have at most " + maxOpenShares + " shares open"));
         } else {
-            frames.join(request, services.hold(shares, caller.identity()));
+            frames.join(request, services.hold(shares, caller.identity()), views);
         }
     }
 

@@ -123,7 +123,8 @@ final class Session implements Caller {
                 services.accessLog().onAdminCommand(identity, address, admin.command(), admin.arguments());
             }
             ByteReader.require(
-                    !(shortcut && message instanceof ToGateway.Open), "a shortcut has only the shares of its hello");
+                    !(shortcut && (message instanceof ToGateway.Open || message instanceof ToGateway.Reopen)),
+                    "a shortcut has only the shares of its hello");
             requests.take(message, bytes);
         }
     }

@@ -155,25 +155,13 @@ final class VoteExchange {
         if (now - exchange.askedAtMicros >= askPeriodMicros) {
             ask(prepared, exchange);
         }
-        if (!prepared.isParked()
-                && !exchange.parking
-                && (isOverdue(prepared, exchange, now) || awaitsAny(lostGroups, prepared, exchange, now))) {
+        if (!prepared.isParked() && !exchange.parking && isOverdue(prepared, exchange, lostGroups, now)) {
             exchange.parking = true;
             batcher.log(new Command.Park(prepared.id()), Haste.NEXT, Batcher.Callback.NONE);
         }
         if (prepared.isParked() || exchange.parking) {
             missingGroups(prepared, exchange).forEach(lostGroups::add);
         }
-    }
-
-    /**
-     * Tells whether the attempt waits for a group for which an older one has been parked. Gateways go on sending attempts until they notice
-     * that a group is lost, and each would else hold the views back for the full time.
-     */
-    private boolean awaitsAny(Set<Integer> lostGroups, Prepared prepared, Exchange exchange, long now) {
-        return !lostGroups.isEmpty()
-                && now - exchange.startedAtMicros >= askMicros
-                && missingGroups(prepared, exchange).anyMatch(lostGroups::contains);
     }
 
     private Stream<Integer> missingGroups(Prepared prepared, Exchange exchange) {
@@ -195,9 +183,15 @@ final class VoteExchange {
     /**
      * Goes by cluster time, so that the wait does not begin again under each new leader. That can leap, so this leader
      * must also have given the others one chance to answer.
+     *
+     * <p>Gateways go on sending attempts until they notice that a group is lost. So one that waits for a group for which an older one
+     * has been parked gets less time, or the last of them would hold the views back for that much longer.
      */
-    private boolean isOverdue(Prepared prepared, Exchange exchange, long now) {
+    private boolean isOverdue(Prepared prepared, Exchange exchange, Set<Integer> lostGroups, long now) {
         long parkAfterMicros = context.settings().parkAfterMicros();
+        if (!lostGroups.isEmpty() && missingGroups(prepared, exchange).anyMatch(lostGroups::contains)) {
+            parkAfterMicros -= parkAfterMicros / 3;
+        }
         return context.clock().now() - prepared.proposal() >= parkAfterMicros
                 && now - exchange.startedAtMicros >= Math.min(parkAfterMicros, askMicros);
     }

@@ -1,0 +1,143 @@
+import { expect, test, vi } from 'vitest';
+import { ShareNotOpenError, ShareUnavailableError } from '../src/index.js';
+import { encode, type ToGateway } from '../src/wire/to-gateway.js';
+import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+
+const [YARD, SHIP] = [1, 2];
+const REOPEN = 2;
+
+/** Starts with a container on the ship at time 200, in a session that is old enough to set shares aside. */
+async function start() {
+  const scene = await ScriptedGateway.start();
+  const { gateway } = scene;
+  await gateway.entry(SHIP, 150, putSlot('a', 'box'));
+  await gateway.endFrame(200);
+  const grow = async (...unavailable: number[]) => {
+    for (let i = 0; i < 6; i++) {
+      await vi.advanceTimersByTimeAsync(200);
+      await gateway.pulse(...unavailable);
+    }
+  };
+  await grow();
+  const hasSent = (message: ToGateway) =>
+    gateway.packets.some((packet) => Buffer.from(packet).includes(Buffer.from(encode(message))));
+  const loseShip = async () => {
+    await gateway.pulse(SHIP);
+    await gateway.endFrame(300);
+  };
+  const askShipBack = async () => {
+    await gateway.pulse();
+    expect(hasSent({ kind: 'reopen', request: REOPEN, names: ['ship'], views: [200] })).toBe(true);
+  };
+  return { ...scene, hasSent, loseShip, askShipBack };
+}
+
+test('a lost share leaves the view, says so by name, and only the last whole snapshot has it', async () => {
+  const { gateway, hawser, yard, ship, hasSent, loseShip } = await start();
+
+  await loseShip();
+  await gateway.entry(YARD, 350, putSlot('b', 'other'));
+  await gateway.endFrame(400);
+
+  expect(hasSent({ kind: 'setAside', shares: [SHIP] })).toBe(true);
+  expect(hawser.snapshot()).toMatchObject({ time: 400, shares: ['yard'], unavailableShares: ['ship'] });
+  expect(() => ship.get(hawser.snapshot(), 'a')).toThrow(ShareUnavailableError);
+  expect(await hawser.tryTransact((tx) => ship.get(tx, 'a'))).toMatchObject({
+    reason: 'unavailable',
+    message: expect.stringContaining("'ship'"),
+  });
+  const whole = hawser.lastWholeSnapshot();
+  expect([whole.time, ship.get(whole, 'a'), yard.get(whole, 'b')]).toEqual([200, 'box', undefined]);
+  await expect(hawser.tryTransact(() => hawser.lastWholeSnapshot())).rejects.toThrow(TypeError);
+});
+
+test('it comes back by what has changed, and a watcher hears of both', async () => {
+  const { gateway, hawser, ship, loseShip, askShipBack } = await start();
+  const heard: unknown[] = [];
+  hawser.watch((snapshot, changes) => heard.push([snapshot.unavailableShares, ship.changedKeys(changes)]));
+  await loseShip();
+
+  await askShipBack();
+  await gateway.opened(REOPEN, SHIP);
+  await gateway.entry(SHIP, 250, putSlot('b', 'new'));
+  await gateway.endFrame(400);
+
+  expect(ship.size(hawser.snapshot())).toBe(2);
+  expect(hawser.lastWholeSnapshot()).toBe(hawser.snapshot());
+  expect(heard).toEqual([
+    [['ship'], []],
+    [[], ['b']],
+  ]);
+});
+
+test('it stays out while another share has one of its commits in doubt, and holds nobody up', async () => {
+  const { gateway, hawser, loseShip, askShipBack } = await start();
+  await loseShip();
+  await gateway.entry(YARD, 310, doubtOn('b', SHIP));
+  await gateway.endFrame(320);
+
+  await askShipBack();
+  await gateway.opened(REOPEN, SHIP);
+  await gateway.freshCopy(SHIP, putSlot('b', 'moved'));
+  await gateway.endFrame(400);
+  expect(hawser.snapshot()).toMatchObject({ time: 400, unavailableShares: ['ship'] });
+
+  await gateway.entry(YARD, 450, putSlot('b', 'left'), endDoubt);
+  await gateway.endFrame(500);
+  expect(hawser.snapshot()).toMatchObject({ time: 500, unavailableShares: [] });
+});
+
+test('a process that can reach none of its shares keeps its whole snapshot', async () => {
+  const { gateway, hawser } = await start();
+
+  await gateway.pulse(YARD, SHIP);
+  await gateway.endFrame(201);
+
+  expect(hawser.snapshot().shares).toEqual(['yard', 'ship']);
+});
+
+test('a new session is told at once what is aside', async () => {
+  const { gateway, hasSent, loseShip } = await start();
+  await loseShip();
+
+  gateway.breakLink();
+  await gateway.welcome();
+
+  expect(hasSent({ kind: 'setAside', shares: [SHIP] })).toBe(true);
+});
+
+test('a share that is closed while it is asked for is closed at the gateway only after the answer', async () => {
+  const { gateway, hawser, shares, ship, hasSent, loseShip, askShipBack } = await start();
+  await loseShip();
+  await askShipBack();
+  gateway.packets.length = 0;
+
+  shares[1]!.close();
+  await vi.advanceTimersByTimeAsync(0);
+  expect(hasSent({ kind: 'close', share: SHIP })).toBe(false);
+  await gateway.opened(REOPEN, SHIP);
+  await gateway.endFrame(400);
+
+  expect(hasSent({ kind: 'close', share: SHIP })).toBe(true);
+  expect(() => ship.size(hawser.snapshot())).toThrow(ShareNotOpenError);
+});
+
+test('a live query has no result from the old contents, and runs again when the share is back', async () => {
+  const { gateway, hawser, ship, loseShip, askShipBack } = await start();
+  const results: unknown[] = [];
+  const query = (now: Parameters<typeof ship.size>[0]) => {
+    try {
+      return ship.size(now);
+    } catch (failure) {
+      return (failure as Error).name;
+    }
+  };
+  hawser.liveQuery(query, (result) => results.push(result));
+
+  await loseShip();
+  await askShipBack();
+  await gateway.opened(REOPEN, SHIP);
+  await gateway.endFrame(400);
+
+  expect(results).toEqual([1, 'ShareUnavailableError', 1]);
+});
