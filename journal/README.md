@@ -84,3 +84,4 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [slow-links](slow-links.md) | How does a process on 256 kbit/s open a share, keep advancing, and hear its verdicts? |
 | [silence](silence.md) | Can one table and one timeline replace seven judges of silence? |
 | [slow-holders](slow-holders.md) | How long may one turn keep others waiting, and how is a hot key shared with slow and distant writers? |
+| [lost-group](lost-group.md) | How does a view move on without a share whose group is down, and take it back? |

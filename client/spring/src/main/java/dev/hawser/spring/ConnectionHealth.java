@@ -1,9 +1,9 @@
 package dev.hawser.spring;
 
-import dev.hawser.Snapshot;
-import java.util.List;
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
+import dev.hawser.Snapshot;
+import java.util.List;
 import java.util.Map;
 
 /** How a connection is doing. It is found without asking the cluster, so a health check never waits. */
@@ -21,10 +21,12 @@ record ConnectionHealth(ConnectionState state, long snapshotAgeMillis, List<Stri
      * taking them out of service for it would spread the outage to all shares.
      */
     boolean isUp() {
-        return state == ConnectionState.CONNECTED || (state == ConnectionState.DEGRADED && snapshotAgeMillis < FRESH_MILLIS);
+        return state == ConnectionState.CONNECTED
+                || (state == ConnectionState.DEGRADED && snapshotAgeMillis < FRESH_MILLIS);
     }
 
     Map<String, Object> details() {
-        return Map.of("state", state.name(), "snapshotAgeMillis", snapshotAgeMillis, "unavailableShares", unavailableShares);
+        return Map.of(
+                "state", state.name(), "snapshotAgeMillis", snapshotAgeMillis, "unavailableShares", unavailableShares);
     }
 }

@@ -1,7 +1,7 @@
 package dev.hawser.demo.harbour;
 
-import dev.hawser.ShareUnavailableException;
 import dev.hawser.InDoubtException;
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Snapshot;
 import java.util.HashSet;
 import java.util.List;

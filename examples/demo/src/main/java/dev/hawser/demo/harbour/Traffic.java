@@ -1,9 +1,9 @@
 package dev.hawser.demo.harbour;
 
-import dev.hawser.ShareUnavailableException;
 import dev.hawser.Hawser;
 import dev.hawser.InDoubtException;
 import dev.hawser.Outcome;
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import java.util.ArrayList;

@@ -1,7 +1,6 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.kernel.runtime.Micros;
-import org.jspecify.annotations.Nullable;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
 import dev.hawser.server.admin.ClusterStatus.HotObject;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one status of the directory and the servers' replies. */
 final class StatusDigest {
@@ -101,10 +101,12 @@ final class StatusDigest {
             if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {
                 problems.add(reply.report().heap().describe(server.id()));
             }
-            List<Integer> outOfReach = reply == null ? List.of() : ledButOutOfReach(reply.report().gateway());
+            List<Integer> outOfReach =
+                    reply == null ? List.of() : ledButOutOfReach(reply.report().gateway());
             if (!outOfReach.isEmpty()) {
-                problems.add("gateway %d cannot reach groups %s, so their shares are unavailable to its processes. Check its network"
-                        .formatted(server.id(), outOfReach));
+                problems.add(
+                        "gateway %d cannot reach groups %s, so their shares are unavailable to its processes. Check its network"
+                                .formatted(server.id(), outOfReach));
             }
             List<Integer> behind = groups.stream()
                     .filter(group -> group.isFarBehind(server.id()))
@@ -147,7 +149,9 @@ final class StatusDigest {
     /** A group that has no leader is reported once, and not for each gateway. */
     private List<Integer> ledButOutOfReach(@Nullable GatewayReport gateway) {
         return groups.stream()
-                .filter(group -> gateway != null && group.leader() != 0 && gateway.unreachableGroups().contains(group.entry.number()))
+                .filter(group -> gateway != null
+                        && group.leader() != 0
+                        && gateway.unreachableGroups().contains(group.entry.number()))
                 .map(group -> group.entry.number())
                 .toList();
     }

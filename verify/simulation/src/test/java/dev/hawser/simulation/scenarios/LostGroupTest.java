@@ -13,7 +13,10 @@ import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.workload.Job;
 import dev.hawser.simulation.workload.Lists;
 import dev.hawser.simulation.workload.Plan;
@@ -174,6 +177,47 @@ class LostGroupTest {
         story.await(opening);
         story.append(client, lists);
         story.recoverAndJudge(client);
+    }
+
+    @Test
+    void statusNamesAGatewayThatAloneCannotReachTheGroup() {
+        Runnable mend = cutOff(story, story.gateway(), LOST);
+        story.passMillis(3_000);
+
+        assertThat(snapshot().unavailableShares()).containsExactly(LOST);
+        assertThat(story.await(client.hawser().adminAsync("status", "{}")))
+                .contains("gateway %d cannot reach groups [%d]"
+                        .formatted(story.gateway().id(), story.stage.groupOf(LOST)));
+        mend.run();
+        story.recoverAndJudge(client);
+    }
+
+    @Test
+    void aProcessGetsTheShareBackFromAGatewayThatCanReachIt() {
+        var site = new Scenario(Shape.plain(3, 3, 3).withGatewaysOnStores());
+        SimulatedClient mover = site.connect(HEALTHY, LOST);
+        String address = site.cluster.links().peerOf(mover.name()).orElseThrow();
+        SimulatedServer gateway = site.cluster.servers().stream()
+                .filter(server -> server.host().equals(address))
+                .findFirst()
+                .orElseThrow();
+        Runnable mend = cutOff(site, gateway, LOST);
+
+        site.cluster.await(() -> !mover.hawser().snapshot().holds(LOST), Micros.ofSeconds(3), () -> "the share leaves");
+        site.cluster.await(() -> mover.hawser().snapshot().holds(LOST), Micros.ofSeconds(5), () -> "the share is back");
+
+        site.append(mover, site.newLists(List.of(HEALTHY, LOST)));
+        mend.run();
+        site.recoverAndJudge(mover);
+    }
+
+    /** Loses all that the gateway asks of the share's group. */
+    private static Runnable cutOff(Scenario site, SimulatedServer gateway, String share) {
+        int group = site.stage.groupOf(share);
+        return site.cluster
+                .meshes()
+                .tap((from, to, message) ->
+                        from != gateway.id() || to.kind() != Mailbox.Kind.GROUP || to.number() != group);
     }
 
     private Runnable lose(String share) {
