@@ -137,6 +137,23 @@ class SlowHolderTest {
                 .isLessThan(3 * 6 * oneWayMillis + 400);
     }
 
+    /** A round of the 24 takes 15 s, so their calls run out of time, and only the places that they keep get them all through. */
+    @Test
+    void among400WritersEveryDistantOneThatKeepsTryingCommits() {
+        begin(376, 24);
+        story.passMillis(2_000);
+        int calm = crowdCommitsIn(2) / 2;
+        slow.all.forEach(writer -> story.cluster.links().lengthen(writer.client.name(), Micros.ofMillis(100)));
+        story.passMillis(1_000);
+        slow.all.forEach(this::keepTrying);
+
+        int perSecond = crowdCommitsIn(20) / 20;
+
+        System.out.println("@@ "+calm+" "+perSecond+" "+slow.fewestCommits()+" "+slow.mostCommits());
+        assertThat(perSecond).isGreaterThan(calm / 2);
+        assertThat(slow.fewestCommits()).isPositive();
+    }
+
     @Test
     void besideAWriterOfLongTransactionsTheOthersKeepHalfTheirRate() {
         begin(16, 1);
@@ -201,6 +218,13 @@ class SlowHolderTest {
 
     private CompletableFuture<? extends Outcome<?>> start(TransactionOptions options, Consumer<Transaction> body) {
         return planner.client.hawser().runAsync(options, body);
+    }
+
+    private void keepTrying(Writer writer) {
+        writer.client.when(writer.client.hawser().runAsync(tx -> rewrite(writer, tx, false)), (outcome, failure) -> {
+            writer.commits += outcome instanceof Outcome.Committed ? 1 : 0;
+            keepTrying(writer);
+        });
     }
 
     private CompletableFuture<String> askForStatus() {

@@ -108,13 +108,13 @@ final class Admission {
     }
 
     void onCheck(Mailbox lane, Attempt attempt) {
+        int turnRequest = turns.requestOf(attempt.id());
         var check = new Check(lane, AttemptId.of(attempt));
         if (unchecked.containsKey(check) || !tryHold(attempt)) {
             return;
         }
         unchecked.put(check, attempt);
         long indexAtArrival = state.index();
-        int turnRequest = turns.requestOf(attempt.id());
         batcher.log(null, Haste.NEXT, unused -> {
             unchecked.remove(check);
             release(attempt);
