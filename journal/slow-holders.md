@@ -18,17 +18,29 @@ A slow turn in several groups must not hold keys in one while it waits out a res
 
 In `SlowHolderTest`, 47 near writers share an object with 3 distant ones. These are commits a second of the near ones, in virtual time. Alone they make about 330.
 
-| The distant writers' round trip | Rest of 1.5 turns | Rest of 2 turns | Their longest wait then |
-|---|---|---|---|
-| 20 ms | 234 | 234 | 0.3 s |
-| 100 ms | 202 | 223 | 1.0 s |
-| 300 ms | 211 | 232 | 2.7 s |
-| 100 ms, writing in two groups | 164 | 188 | 1.0 s |
+| The distant writers' round trip | No rest | Rest of 1.5 turns | Rest of 2 turns | Their longest wait then |
+|---|---|---|---|---|
+| 20 ms | over half | 234 | 234 | 0.3 s |
+| 100 ms | 135 | 202 | 223 | 1.0 s |
+| 300 ms | 77 | 211 | 232 | 2.7 s |
+| 100 ms, writing in two groups | 116 | 164 | 188 | 1.0 s |
 
 I first chose 1.5, which should leave the quick 60%. The last row missed half. A trace showed that after a commit in two groups the key stood for another 30 ms, since the decision is logged only when the
 leader's lagging stamp has reached its time. That is part of what a slow turn costs, but not of the time that it is held, so the rest became twice the turn.
 
-The price is paid by the slow: a round of them takes three times all their turns together.
+The price is paid by the slow: a round of them takes three times all their turns together. With 24 writers 200 ms away among 400, the others kept 226 of 329 commits a second, and 76 without rests.
+Each of the 24 committed once or twice in 20 s, where it had three or four times.
+
+These are from three real servers on one busy machine, with 47 quick writers and 3 whose bodies sleep. Each is one run of 6 s, and 0.2.0 ran at the same time.
+
+| The quick writers | 0.2.0 | Now |
+|---|---|---|
+| Commits a second when nobody sleeps, before and after the other runs | 880 and 1,048 | 627 and 807 |
+| beside bodies of 50 ms | 349 | 666 |
+| beside bodies of 200 ms | 177 | 837 |
+| Longest wait beside one body of 2 s and then 4 s | 4,055 ms | 1,074 ms |
+
+The machine's load moved more than the rests cost, as the last column shows. I did not look into the first row, which compares all the changes since 0.2.0, the end of [polling](polling.md) among them. One run of `storm` made 1,040 commits a second, with a Jain's index of 1.000.
 
 ## Long transactions
 
@@ -53,3 +65,13 @@ An attempt now ends only the turn that it found on arrival. In `TurnsAcrossGroup
 ## Wide turns
 
 Over 512 claims were joined into one range for each share. They are now sent as they are, up to 16,384, and twice as many after each lost turn. Joining only neighbours with no object between them would still hold off inserts.
+
+On the same real servers, a body of 400 ms read every other key of a map, and another process wrote keys in between, 100 times a second. This is that writer's p99.
+
+| Keys read | 0.2.0 | Now |
+|---|---|---|
+| 2,000 | 404 ms | 8 ms |
+| 16,000 | 412 ms | 20 ms |
+| 100,000 | 534 ms | 68, 104 and 66 ms |
+
+**The last row misses the target of 50 ms.** No other key is claimed there, but the leader does nothing else while it goes through the claims and the attempt. Without a rival, and so without turns, the p99 was 35 and 22 ms.

@@ -149,7 +149,6 @@ class SlowHolderTest {
 
         int perSecond = crowdCommitsIn(20) / 20;
 
-        System.out.println("@@ "+calm+" "+perSecond+" "+slow.fewestCommits()+" "+slow.mostCommits());
         assertThat(perSecond).isGreaterThan(calm / 2);
         assertThat(slow.fewestCommits()).isPositive();
     }
