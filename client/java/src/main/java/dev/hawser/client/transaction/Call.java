@@ -299,10 +299,10 @@ final class Call {
         if (stage != Stage.AWAITING_TURN || !turn.onGranted(grant, submission(), diagnosis.contested())) {
             return;
         }
-        Ending refusal = turn.refusalIfTooLong();
-        if (refusal != null) {
-            end(refusal);
-        } else if (calls.views.isHeldBack()) {
+        if (endIfRefused(turn.refusalIfTooLong())) {
+            return;
+        }
+        if (calls.views.isHeldBack()) {
             enter(Stage.HELD_BACK);
         } else {
             runAgain();
@@ -390,14 +390,7 @@ final class Call {
 
     /** Ends the call if the queue in which it waits is predicted to outlast its deadline. */
     void refuseIfHopeless(long nowMicros) {
-        if (stage == Stage.QUEUED && calls.admission.refuses(timing.allowedMicros)) {
-            end(diagnosis.refusedByAdmission());
-        } else if (stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN) {
-            long retryAfterMicros = lines.retryAfterMicrosIfRefused(nowMicros, timing.allowedMicros);
-            if (retryAfterMicros > 0) {
-                end(diagnosis.refusedByLine(retryAfterMicros));
-            }
-        }
+        endIfRefused(diagnosis.refusalIfHopeless(stage, lines, nowMicros));
     }
 
     /**
@@ -430,7 +423,10 @@ final class Call {
     }
 
     private boolean endIfUnreachable() {
-        Ending refusal = diagnosis.refusalIfUnreachable(delivery.submission());
+        return endIfRefused(diagnosis.refusalIfUnreachable(delivery.submission()));
+    }
+
+    private boolean endIfRefused(@Nullable Ending refusal) {
         if (refusal != null) {
             end(refusal);
         }

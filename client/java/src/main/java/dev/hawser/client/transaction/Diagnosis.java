@@ -84,6 +84,18 @@ final class Diagnosis {
         return calls.admission.viewStandsStill() ? staleView() : refused(RefusalReason.OVERLOADED, Admission.TOO_FAST);
     }
 
+    /** Returns the refusal for a call whose queue is predicted to outlast its deadline, or null. */
+    @Nullable
+    Ending refusalIfHopeless(Stage stage, Lines.Member lines, long nowMicros) {
+        long allowedMicros = call.timing.allowedMicros;
+        if (stage == Stage.QUEUED && calls.admission.refuses(allowedMicros)) {
+            return refusedByAdmission();
+        }
+        boolean waitsForKeys = stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN;
+        long retryAfterMicros = waitsForKeys ? lines.retryAfterMicrosIfRefused(nowMicros, allowedMicros) : 0;
+        return retryAfterMicros > 0 ? refusedByLine(retryAfterMicros) : null;
+    }
+
     /** Refuses a call that cannot get through its line in time. */
     Ending refusedByLine(long retryAfterMicros) {
         if (calls.admission.viewStandsStill() || contested == null) {
