@@ -267,10 +267,10 @@ final class Call {
     private void onLoss(@Nullable ShareKey target, boolean toRival) {
         draft = null;
         diagnosis.onLoss(target, toRival);
-        Ending overrun = turn.refusalIfOverrun(submission());
-        if (overrun != null) {
-            end(overrun);
-        } else if (target == null
+        if (endIfRefused(turn.refusalIfOverrun(submission()))) {
+            return;
+        }
+        if (target == null
                 || turn.isLong()
                 || !lines.isHeldByAnother(target)
                 || !patience.allowsWait(submission(), target)) {
@@ -362,8 +362,7 @@ final class Call {
             case RUNNING -> {
                 if (inStageMicros > calls.tuning.slowRunMicros()) {
                     lines.leave();
-                    // A slow body is its own affair, but one that has yet to get a thread shows that the process is
-                    // overloaded.
+                    // A slow body is its own affair, but one that has yet to get a thread is a sign of overload.
                     setLoad(timing.isInBody(runs()) ? Load.NONE : Load.IN_FLIGHT);
                 }
             }
