@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Holds the README and the guide to the code in this package, and runs its programs as a reader would. */
+/** Holds the README and the pages for users to the code in this package, and runs its programs as a reader would. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GuideTest {
     private static final Path SAMPLES = Path.of("src/test/java/dev/hawser/testkit/guide");
@@ -39,7 +39,7 @@ class GuideTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"../../README.md", "../../docs/guide.md", "../../docs/objects.md"})
+    @ValueSource(strings = {"../../README.md", "../../docs/concepts.md", "../../docs/guide.md", "../../docs/objects.md"})
     void everyJavaSampleIsCodeThatTheseTestsRun(Path document) throws IOException {
         StringBuilder code = new StringBuilder();
         for (String name :
