@@ -44,6 +44,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
 | [lone-commit](lone-commit.md) | Where does the time of a single commit go? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
+| [cost-of-tls](cost-of-tls.md) | What does TLS cost a whole cluster under the port's load? |
 | [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
 | [racing-turns](racing-turns.md) | Why does a slower machine cost the hot header seconds, and what can a leader do about a late holder? |
 | [shortcut](shortcut.md) | How can a turn skip its gateway, and the process still have one view? |
