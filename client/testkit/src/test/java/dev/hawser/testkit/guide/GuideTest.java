@@ -39,7 +39,8 @@ class GuideTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"../../README.md", "../../docs/concepts.md", "../../docs/guide.md", "../../docs/objects.md"})
+    @ValueSource(
+            strings = {"../../README.md", "../../docs/concepts.md", "../../docs/guide.md", "../../docs/objects.md"})
     void everyJavaSampleIsCodeThatTheseTestsRun(Path document) throws IOException {
         StringBuilder code = new StringBuilder();
         for (String name :
