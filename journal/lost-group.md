@@ -31,7 +31,16 @@ against torn views needs nothing new, and no promise rests on when a share is se
 
 In the simulation (`LostGroupTest`), with a commit across both groups started every 20 ms, every commit on the healthy share takes under 50 ms from the third second on, also while the other share returns.
 
-One run of `peak --scale 0.05 --fault lose-group` on one machine, which other work had loaded to three times its cores, used the first version. It had no violation, and none of the calls on healthy shares failed after
-the first 3 s. But their p99 was 373 ms for `status`, where whole seconds before the fault had 23 to 123 ms. Commits resumed in the third second, and the backlog took until the fifth. So that run missed the target.
-The gateway has since been made to send the pulse unasked, which saves up to 250 ms. The remaining lever is the 2 s itself, of `Silence.unreachableMicros` and of parking. A shorter one would make shares
-leave during an ordinary failover.
+Three runs of `peak --scale 0.05 --fault lose-group` on one shared machine had no violation, and no call on healthy shares failed after the first 3 s. The table has the p99 in ms until confirmed.
+
+| Run | Whole seconds before the fault | `status` from second 3 | `hotHeader` from second 3 | Longest stall |
+|---|---|---|---|---|
+| The first version, with the machine loaded to three times its cores | 23 to 123 | 373 | 1,892 | 3,340 |
+| With the unasked pulse and `Reopen`, on a quieter machine | 4.8 to 7.0 | 9.3 | 4.8 | 2,235 |
+| The same, and a leader ignores holders' waits of over 100 ms | 5.1 to 5.7 | 11.0 | 10.0 | |
+
+So the usual p99 was not quite met. In the first run the backlog of the stall took until the fifth second. The levers for that are the 2 s of `Silence.unreachableMicros` and of parking, and a shorter time would make
+shares leave during an ordinary failover. In the other two, the backlog was gone within the third second, but the median stayed at 5 to 9 ms for five more seconds, and then fell to about 2. That looks like the hot group's lag,
+which shrinks only by 75 microseconds a turn. I guessed that holders who had waited for the lost group had raised it. Ignoring their waits changed little, so that was taken out again. The burst after the stall is the next suspect.
+
+Traps 50 to 52 are in the leaving and the return. The simulation caught them at seeds 497, 12 and 9.
