@@ -34,3 +34,35 @@ Two things behave worse now, and we accept both:
 
 ## What it cost
 
+
+Three builds took turns on one quiet machine of 32 virtual cores, three times each, always in the same order: 0.2.0 (`1817023`), then `a7f17a5`, then `a71663a`.
+`a71663a` has the deletions and the safety core, but none of the redesigns. `a7f17a5` is the redesign half done: it also has the new shortcuts, filtered feeds, flow control and the client's new admission and mapping.
+The runs were short, with 10 s measured for `storm`, 18 for `peak`, 8 for `moves` and 5 for one writer. None had a violation. Each cell has the runs in order, with the median in bold.
+
+| With a round trip of 1.5 ms | 0.2.0 | `a71663a` | `a7f17a5` |
+|---|---|---|---|
+| `storm`: handoff, ms | 5.52; 4.69; **5.21** | 5.96; **5.36**; 5.12 | 5.05; **5.58**; 5.60 |
+| `peak --scale 0.25`: the worst ordinary class, visible, p99, ms | 82; 73; **80** | 103; 58; **59** | 326; 147; **151** |
+| The header, visible, p99, ms | 6,128; 467; **975** | 7,209; 151; **216** | never, in all three |
+| Unfinished | 2; 0; 0 | 4; 0; 0 | 47; 27; 191 |
+| The floor during `peak`, ms | not measured | 6.5; 5.6; 5.7 | 7.9; 6.2; 7.6 |
+| Drivers' cores during `peak` | 9.0; 8.8; 8.5 | 10.3; 9.0; 9.0 | 10.9; 11.1; 10.3 |
+
+| With no delay, on 16 cores | 0.2.0 | `a71663a` |
+|---|---|---|
+| One writer: p50 until durable, ms | 0.73; 0.69; **0.72** | 1.63; 1.18; **1.28** |
+| `moves`, commits a second | 106,400; **103,400**; 102,400 | 79,800; **93,800**; 101,700 |
+
+**With realistic delays the deletions cost nothing that these runs can show.** `storm`'s handoff is 3% longer, which is within the spread, and the ordinary p99 is no worse.
+Without delays, a lone commit takes 78% longer, which is more than the 1.05 ms that PostgreSQL took in earlier runs on such a machine, and `moves` loses 9%.
+
+**`a7f17a5` missed the bound of 10% on `peak`**: its ordinary p99 was nearly twice 0.2.0's, and its drivers took a fifth more processor time. These runs do not say which change did that.
+
+An earlier series, of 0.2.0 against `e50da29`, is void for `peak`, as both collapsed under a fault of the [delay line](instruments.md#delays-on-one-machine). Its handoffs in `storm` were 5.80, 5.54 and 5.73 ms, against 5.85, 5.56 and 5.91.
+
+To repeat:
+
+    verify/bench/scripts/delayed.sh 1.5 ./hawser bench storm --warmup 10s --duration 10s
+    verify/bench/scripts/delayed.sh 1.5 ./hawser bench peak --scale 0.25 --jvms 2 --warmup 22s --duration 18s
+    taskset -c 16-31 ./hawser bench moves --writers 1 --warmup 8s --duration 5s
+    taskset -c 16-31 ./hawser bench moves --writers 2048 --duration 8s

@@ -39,7 +39,8 @@ These are of 0.2.0's client and servers with the new `bench`, one short run each
 ## Delays on one machine
 
 The kernels at hand have no netem. `wirefilter` takes one thread for each link, and we did not try it with the 100,000 packets a second of `peak`. Instead, `delay-line.c` holds all of loopback's packets in a tun device with several queues,
-so the benchmark needs no change and any release can be run. On a quiet machine, packets left 44 to 87 µs late on average.
+so the benchmark needs no change and any release can be run. Under `storm` on a quiet machine, packets left about 50 µs late on average.
 
 Our first version shared its cores with the benchmark. `storm` was fine, but `peak --scale 0.25` collapsed under it in 0.2.0 too, with an ordinary p99 of 0.9 to 1.7 s beside a floor of 5 ms.
-The servers' threads were runnable but got a fifth of a core each, while a quarter of the machine was idle. The delay line now has cores of its own.
+In a like run on a busier machine, the servers' threads were runnable but got a fifth of a core each, while a quarter of the machine was idle. We think that the scheduler kept them on the cores of the few threads that woke them.
+With a fifth of the cores given to the delay line alone, the same p99 was 73 to 82 ms. Under `peak` its packets then left 65 to 246 µs late on average, and up to 6% of them over 1 ms late, so it is harsher than the delay that it is asked for.
