@@ -1,9 +1,10 @@
 package dev.hawser.client;
 
+import dev.hawser.client.connection.ConnectionTuning;
 import dev.hawser.kernel.runtime.Micros;
 
 /**
- * The numbers that the client's transactions are tuned by. They decide only when work waits, runs again or is refused. No value
+ * The numbers that the client is tuned by. They decide only when work waits, runs again or is refused. No value
  * that the constructor accepts can make an answer wrong, and the simulation draws them at random to show that.
  *
  * @param sweepMicros how often calls in progress are looked at, for deadlines and for attempts to repeat
@@ -21,6 +22,11 @@ import dev.hawser.kernel.runtime.Micros;
  * @param cheapBodyMicros a slower body is too likely to lose again, and too dear to run again without a turn
  * @param rerunsPerCommit how many of the calls that wait for any free key in a share run again, when a call frees some
  * @param mostClaims how many keys and ranges a first turn claims at most. It doubles with each turn that the call loses
+ * @param limitFloor the part of the best recent rate that the limit always carries. Below 1, some attempts are quick whenever the delay
+ *     is only a queue
+ * @param limitGrowth by what part the limit grows in a round. The cost of a wider limit shows a second later, so a large step overshoots
+ * @param mostForTurns the part of the limit that calls may take up while they await turns. The rest is for new work
+ * @param connection how gateways are judged and chosen
  */
 public record ClientTuning(
         long sweepMicros,
@@ -36,7 +42,11 @@ public record ClientTuning(
         int fewTries,
         long cheapBodyMicros,
         int rerunsPerCommit,
-        int mostClaims) {
+        int mostClaims,
+        double limitFloor,
+        double limitGrowth,
+        double mostForTurns,
+        ConnectionTuning connection) {
 
     public static final ClientTuning DEFAULT = new ClientTuning(
             /* sweepMicros= */ Micros.ofMillis(50),
@@ -52,7 +62,11 @@ public record ClientTuning(
             /* fewTries= */ 4,
             /* cheapBodyMicros= */ Micros.ofMillis(20),
             /* rerunsPerCommit= */ 2,
-            /* mostClaims= */ 16_384);
+            /* mostClaims= */ 16_384,
+            /* limitFloor= */ 0.9,
+            /* limitGrowth= */ 1.0 / 32,
+            /* mostForTurns= */ 0.75,
+            ConnectionTuning.DEFAULT);
 
     public ClientTuning {
         requireBelow(0, sweepMicros, "sweeps must take a pause");

@@ -2,7 +2,6 @@ package dev.hawser.server;
 
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.Replication;
@@ -62,7 +61,6 @@ public final class Server {
     public static final String LOG_LOOP = "disk-log";
 
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
-    private static final long TICK_MICROS = Micros.ofMillis(100);
 
     private final Loop loop;
     private final Control control;
@@ -86,12 +84,13 @@ public final class Server {
     private Heap.Level heapLevel = Heap.Level.ROOMY;
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
+        settings.requireInOrder();
         Member self = settings.self();
         heap = new Heap(settings.heapBytes(), self.gateway());
         loop = world.loop("control");
         Loop chores = diskWatch.watch(world.loop("disk-chores"));
         var clock = new ClusterClock(loop::nowMicros);
-        paths = new Paths(world.mesh(), loop::nowMicros);
+        paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
 
         var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
@@ -99,9 +98,9 @@ public final class Server {
                 self.id(),
                 loop,
                 copy,
-                new DirectoryClient(loop, courier, copy),
+                new DirectoryClient(loop, courier, copy, settings.silence()),
                 paths,
-                new SlowLeaders(loop::nowMicros));
+                new SlowLeaders(loop::nowMicros, settings.silence()));
         heartbeats = new Heartbeats(
                 loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
@@ -236,7 +235,7 @@ public final class Server {
             control.copy().resume(saved);
         }
         timers.add(heartbeats.start());
-        timers.add(loop.every(TICK_MICROS, this::tick));
+        timers.add(loop.every(paths.silence().tickMicros(), this::tick));
         if (gateway != null) {
             gateway.start();
         }
@@ -273,7 +272,8 @@ public final class Server {
     }
 
     private void watchDisk() {
-        boolean hangs = diskWatch.tick(TICK_MICROS) >= ServerSettings.STALL_MICROS;
+        boolean hangs =
+                diskWatch.tick(paths.silence().tickMicros()) >= paths.silence().microsOf(ServerSettings.STALL_TICKS);
         if (hangs && !diskHangs) {
             LOG.warn("The disk has not answered for seconds, so this server is not ready");
         } else if (diskHangs && !hangs) {

@@ -2,7 +2,6 @@ package dev.hawser.server;
 
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
@@ -14,7 +13,6 @@ import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.peers.ClusterClock;
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The directory as this server's gateway and stores see it: the copy where that will do, and else group 0. */
 final class ServerCatalog implements Catalog {
-    private static final long BIRTH_POLL_MICROS = Micros.ofMillis(250);
 
     private final Control control;
     private final ClusterClock clock;
@@ -144,7 +141,7 @@ final class ServerCatalog implements Catalog {
 
     @Override
     public void fence(TxId id, Loop loop, Answer<Integer> answer) {
-        long deadlineMicros = loop.nowMicros() + DirectoryClient.PATIENCE_MICROS;
+        long deadlineMicros = loop.nowMicros() + control.paths().silence().patienceMicros();
         control.loop().execute(() -> fenceOnceBorn(id, deadlineMicros, answer.on(loop)));
     }
 
@@ -165,7 +162,10 @@ final class ServerCatalog implements Catalog {
                             answer.after(directory ->
                                     answer.accept(directory.layout().groupCount())));
         } else if (control.loop().nowMicros() < deadlineMicros) {
-            control.loop().schedule(BIRTH_POLL_MICROS, () -> fenceOnceBorn(id, deadlineMicros, answer));
+            control.loop()
+                    .schedule(
+                            control.paths().silence().tickMicros() * 5 / 2,
+                            () -> fenceOnceBorn(id, deadlineMicros, answer));
         } else {
             answer.fail(new Problem(
                     Problem.Code.INVALID, "the id was born in this cluster's future; is it from another cluster?"));

@@ -1,6 +1,6 @@
 package dev.hawser.server;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.GatewaySettings;
@@ -21,13 +21,14 @@ public record ServerSettings(
         List<Integer> seeds,
         int storeLoops,
         int lanes,
+        Silence silence,
         ReplicationSettings replication,
         StoreSettings store,
         GatewaySettings gateway,
         long heapBytes) {
 
     /** A loop that takes no work for so long hangs, and a replica that lacks what was committed so long ago is far behind. */
-    public static final long STALL_MICROS = Micros.ofSeconds(5);
+    public static final int STALL_TICKS = 50;
 
     /** Returns the settings of a small server. */
     public static ServerSettings of(Member self, List<Integer> seeds) {
@@ -36,6 +37,7 @@ public record ServerSettings(
                 List.copyOf(seeds),
                 2,
                 1,
+                Silence.SHIPPED,
                 ReplicationSettings.defaults(),
                 StoreSettings.DEFAULT,
                 GatewaySettings.DEFAULT,
@@ -43,22 +45,34 @@ public record ServerSettings(
     }
 
     public ServerSettings withLoops(int storeLoops, int lanes) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+    }
+
+    public ServerSettings withSilence(Silence silence) {
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withReplication(ReplicationSettings replication) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withStore(StoreSettings store) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withGateway(GatewaySettings gateway) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withHeap(long heapBytes) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, replication, store, gateway, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+    }
+
+    /** Checks the timeouts that belong to different parts. Each part's record checks its own. */
+    void requireInOrder() {
+        if (2 * replication.electionTimeoutMicros() >= silence.unreachableMicros()) {
+            throw new IllegalArgumentException(
+                    "A group must have time to replace its leader before gateways refuse what needs it.");
+        }
     }
 }

@@ -1,6 +1,6 @@
 package dev.hawser.server;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.LocalReplicas;
@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * the control loop.
  */
 final class Shutdown {
-    private static final long DRAIN_PATIENCE_MICROS = Micros.ofSeconds(13);
-    private static final long HAND_OVER_PATIENCE_MICROS = Micros.ofSeconds(5);
 
     private final Control control;
     private final @Nullable LocalReplicas replicas;
@@ -46,7 +44,7 @@ final class Shutdown {
         control.loop().execute(() -> {
             if (!begun) {
                 begun = true;
-                new Patience(control.loop(), DRAIN_PATIENCE_MICROS).await(drainGateway()::isDone, this::handOver);
+                new Patience(control.loop(), drainMicros()).await(drainGateway()::isDone, this::handOver);
             }
         });
         return halted;
@@ -65,11 +63,17 @@ final class Shutdown {
         return drained;
     }
 
+    /** The lanes wait for their processes to move, and then for commits in flight. This is a little longer than both. */
+    private long drainMicros() {
+        Silence silence = control.paths().silence();
+        return silence.moveMicros() + silence.unreachableMicros() + silence.redialMicros();
+    }
+
     private void handOver() {
         if (replicas != null) {
             replicas.beginStopping();
         }
-        new Patience(control.loop(), HAND_OVER_PATIENCE_MICROS)
+        new Patience(control.loop(), control.paths().silence().patienceMicros())
                 .await(() -> replicas == null || !replicas.isHandingOver(), this::halt);
     }
 

@@ -42,6 +42,21 @@ public record ReplicationSettings(
         return defaults().withSizes(8 << 10, 512).withCheckpointsAfter(16 << 10, 100);
     }
 
+    /** Returns how long a replica applies entries before it lets its loop do other work. */
+    public long applySliceMicros() {
+        return heartbeatMicros / 20;
+    }
+
+    /** Returns how soon followers are told of a commit. A busy leader's next append brings the news sooner, and saves a message. */
+    public long commitNoticeMicros() {
+        return heartbeatMicros / 50;
+    }
+
+    /** Returns how long the log is idle before its last flush is sealed. */
+    public long sealDelayMicros() {
+        return heartbeatMicros * 5 / 2;
+    }
+
     public ReplicationSettings withSizes(int segmentBytes, int entryBytes) {
         return new ReplicationSettings(
                 heartbeatMicros,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the one that it has, and its {@link Health} how well that goes.
  */
 public final class Connection {
-    private final ConnectionTuning tuning = ConnectionTuning.DEFAULT;
+    private final ConnectionTuning tuning;
     private final Loop loop;
     private final Dialer dialer;
     private final Listener listener;
@@ -36,6 +36,7 @@ public final class Connection {
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
         this.settings = settings;
+        tuning = settings.tuning().connection();
         this.loop = loop;
         this.dialer = dialer;
         this.listener = listener;
@@ -63,6 +64,10 @@ public final class Connection {
     /** Says how each given address last failed, as one that is down could hide the reason. Any thread may call it. */
     public String troubleByAddress() {
         return troubles.byAddress();
+    }
+
+    public ConnectionTuning tuning() {
+        return tuning;
     }
 
     public Probes probes() {

@@ -2,7 +2,6 @@ package dev.hawser.client.connection;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that await their one reply. Each is repeated in every new session, and after a passing problem. */
 public final class Requests {
-    private static final long RETRY_MICROS = Micros.ofMillis(200);
 
     private final Loop loop;
     private final Connection connection;
@@ -129,7 +127,8 @@ public final class Requests {
 
         private void retryLater(Problem problem) {
             lastProblem = problem;
-            retry.ringBy(loop.nowMicros() + RETRY_MICROS + loop.random().nextLong(RETRY_MICROS));
+            long pauseMicros = connection.tuning().silence().repeatMicros();
+            retry.ringBy(loop.nowMicros() + pauseMicros + loop.random().nextLong(pauseMicros));
         }
 
         private void transmit() {

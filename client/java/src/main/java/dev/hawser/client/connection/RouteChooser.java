@@ -61,7 +61,7 @@ final class RouteChooser {
         this.connection = connection;
         this.present = present;
         this.memory = memory;
-        heardAtMicros = loop.nowMicros() - tuning.suspectMicros();
+        heardAtMicros = loop.nowMicros() - tuning.silence().lookAroundMicros();
         silenceAlarm = new Alarm(loop, this::onSilence);
     }
 
@@ -135,7 +135,9 @@ final class RouteChooser {
 
     /** The probe gets its time too, since a process that was itself paused has heard nothing because it asked nothing. */
     private long suspectAtMicros(long askedAtMicros) {
-        return Math.max(heardAtMicros + tuning.suspectMicros(), askedAtMicros + tuning.suspectMicros() / 2)
+        return Math.max(
+                        heardAtMicros + tuning.silence().lookAroundMicros(),
+                        askedAtMicros + tuning.silence().lookAroundMicros() / 2)
                 + 2 * connection.probes().roundTripMicros();
     }
 

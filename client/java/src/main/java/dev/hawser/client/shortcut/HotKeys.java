@@ -1,7 +1,6 @@
 package dev.hawser.client.shortcut;
 
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** The keys that leaders have lately called hot, and where the shortcut to each would go. */
 final class HotKeys {
     private static final int MAX_KEYS = 64;
-    private static final long MEMORY_MICROS = Micros.ofSeconds(60);
 
     private record Place(int share, Key key) {}
 
@@ -60,7 +58,7 @@ final class HotKeys {
         hints.computeIfPresent(new Place(share, key), (place, hint) -> hint.heardAtMicros < sinceMicros ? null : hint);
     }
 
-    void forgetOld(long nowMicros) {
-        hints.values().removeIf(hint -> nowMicros - hint.heardAtMicros > MEMORY_MICROS);
+    void forgetOlderThan(long micros) {
+        hints.values().removeIf(hint -> hint.heardAtMicros < micros);
     }
 }

@@ -8,7 +8,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.HashMap;
@@ -27,10 +26,12 @@ import org.slf4j.LoggerFactory;
 public final class Shortcuts {
     private static final Logger LOG = LoggerFactory.getLogger(Shortcuts.class);
     private static final int MAX_SHORTCUTS = 3;
-    private static final long TICK_MICROS = Micros.ofMillis(250);
 
     /** An address that has failed is left alone for this long, or up to twice as long. */
-    private static final long REST_MICROS = Micros.ofSeconds(2);
+    private static final int REST_TICKS = 8;
+
+    /** How long a key counts as hot after the last hint. */
+    private static final int HINT_TICKS = 240;
 
     private final boolean enabled;
     private final Loop loop;
@@ -38,6 +39,7 @@ public final class Shortcuts {
     private final Connection connection;
     private final Intake intake;
     private final Listener listener;
+    private final long tickMicros;
     private final Alarm ticker;
     private final HotKeys hotKeys = new HotKeys();
     private final Map<String, Shortcut> byAddress = new LinkedHashMap<>();
@@ -52,13 +54,14 @@ public final class Shortcuts {
         this.connection = connection;
         this.intake = intake;
         this.listener = listener;
+        tickMicros = connection.tuning().tickMicros();
         ticker = new Alarm(loop, this::tick);
     }
 
     public void onHint(ToProcess.HotKey hint) {
         if (enabled) {
             hotKeys.remember(hint, loop.nowMicros());
-            ticker.ringBy(loop.nowMicros() + TICK_MICROS);
+            ticker.ringBy(loop.nowMicros() + tickMicros);
             dialIfMissing(hint.gateway());
         }
     }
@@ -174,8 +177,9 @@ public final class Shortcuts {
 
     void onFailed(Shortcut failed, String reason) {
         LOG.debug("The shortcut to {} is given up: {}", failed.address, reason);
+        long restMicros = REST_TICKS * tickMicros;
         restsUntilMicros.put(
-                failed.address, loop.nowMicros() + REST_MICROS + loop.random().nextLong(REST_MICROS));
+                failed.address, loop.nowMicros() + restMicros + loop.random().nextLong(restMicros));
         close(failed);
     }
 
@@ -193,7 +197,7 @@ public final class Shortcuts {
             return;
         }
         long now = loop.nowMicros();
-        hotKeys.forgetOld(now);
+        hotKeys.forgetOlderThan(now - HINT_TICKS * tickMicros);
         restsUntilMicros.values().removeIf(until -> until <= now);
         List<String> wanted = hotKeys.gateways();
         for (Shortcut shortcut : List.copyOf(byAddress.values())) {
@@ -206,7 +210,7 @@ public final class Shortcuts {
         }
         wanted.forEach(this::dialIfMissing);
         if (!hotKeys.isEmpty() || !byAddress.isEmpty()) {
-            ticker.ringBy(now + TICK_MICROS);
+            ticker.ringBy(now + tickMicros);
         }
     }
 

@@ -14,14 +14,6 @@ import dev.hawser.kernel.runtime.WaitForecast;
  * process would give way to the quiet ones until it had nothing. The floor also opens the limit quickly when the delay is gone.
  */
 final class Limiter {
-    /** Below 1, so that some attempts are quick whenever the delay is only a queue. */
-    private static final double FLOOR = 0.9;
-
-    /** The cost of a wider limit shows a second later, as calls that await turns, so a large step would overshoot. */
-    private static final double GROWTH_PER_ROUND = 1.0 / 32;
-
-    /** Calls that await turns take up no more of the limit. The rest is for new work, which may not need their keys. */
-    private static final double MOST_FOR_TURNS = 0.75;
 
     private final ClientTuning tuning;
     private final WaitForecast forecast;
@@ -55,13 +47,13 @@ final class Limiter {
     }
 
     int floor() {
-        int carried = forecast.servedIn((long) (FLOOR * allowedMicros()));
+        int carried = forecast.servedIn((long) (tuning.limitFloor() * allowedMicros()));
         return Math.max(tuning.leastInFlight(), Math.min(carried, tuning.mostInFlight()));
     }
 
     /** Tells whether a new call may begin, beside so many attempts in flight and so many calls that await turns. */
     boolean hasRoom(int inFlight, int awaitingTurns) {
-        return inFlight + Math.min(awaitingTurns, (int) (MOST_FOR_TURNS * limit)) < limit;
+        return inFlight + Math.min(awaitingTurns, (int) (tuning.mostForTurns() * limit)) < limit;
     }
 
     /** Returns how long attempts have lately taken to come back. */
@@ -106,7 +98,8 @@ final class Limiter {
         if (convoy || (slow && lastRoundWasSlow)) {
             limit = floor();
         } else if (!slow) {
-            limit = Math.max(floor(), Math.min(limit + 1 + (int) (GROWTH_PER_ROUND * limit), tuning.mostInFlight()));
+            limit = Math.max(
+                    floor(), Math.min(limit + 1 + (int) (tuning.limitGrowth() * limit), tuning.mostInFlight()));
         }
         slowAtMicros = slow ? nowMicros : slowAtMicros;
         lastRoundWasSlow = slow;

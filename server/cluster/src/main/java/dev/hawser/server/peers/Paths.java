@@ -3,7 +3,6 @@ package dev.hawser.server.peers;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
@@ -33,12 +32,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may ask and send. The control loop brings the news of servers and leaders, and the hub counts the groups' silence.
  */
 public final class Paths implements Mesh {
-    private static final Silence SILENCE = Silence.SHIPPED;
     /** How long a server must have been up before work moves to it, so that one that keeps failing attracts none. */
-    private static final long STEADY_MICROS = Micros.ofSeconds(5);
+    private static final int STEADY_TICKS = 50;
     /** How long a replica must have kept up before it is handed a lead that is in good hands. */
-    private static final long PROVEN_MICROS = Micros.ofSeconds(2);
+    private static final int PROVEN_TICKS = 20;
 
+    private final Silence silence;
     private final Mesh direct;
     private final LongSupplier monotonicMicros;
     private final long startMicros;
@@ -56,13 +55,13 @@ public final class Paths implements Mesh {
 
     private record Heard(ToServer.Alive heartbeat, long upSinceMicros, Map<Integer, Long> fitSinceMicrosByGroup) {}
 
-    private static final class Peer {
+    private final class Peer {
         final AtomicLong silenceMicros = new AtomicLong();
         volatile @Nullable Heard heard;
         ToServer.@Nullable Gaps gaps;
 
         boolean isUnheard() {
-            return silenceMicros.get() >= SILENCE.bypassMicros();
+            return silenceMicros.get() >= silence.bypassMicros();
         }
 
         boolean misses(int server) {
@@ -97,24 +96,30 @@ public final class Paths implements Mesh {
         public boolean seemsLeaderless() {
             Leader known = leader;
             long micros = silenceMicros.get();
-            if (known == null || micros > SILENCE.redialMicros()) {
+            if (known == null || micros > silence.redialMicros()) {
                 return true;
             }
             // After a partition, a leader's answers can come before its next announcement, and show just as much.
-            return micros > SILENCE.tickMicros()
-                    && monotonicMicros.getAsLong() - known.heardAtMicros() > SILENCE.suspectMicros();
+            return micros > silence.tickMicros()
+                    && monotonicMicros.getAsLong() - known.heardAtMicros() > silence.suspectMicros();
         }
 
         /** Tells whether what needs the group is refused, rather than kept waiting. */
         public boolean isUnreachable() {
-            return blamed && silenceMicros.get() > SILENCE.unreachableMicros();
+            return blamed && silenceMicros.get() > silence.unreachableMicros();
         }
     }
 
-    public Paths(Mesh direct, LongSupplier monotonicMicros) {
+    public Paths(Mesh direct, LongSupplier monotonicMicros, Silence silence) {
+        this.silence = silence;
         this.direct = direct;
         this.monotonicMicros = monotonicMicros;
         startMicros = monotonicMicros.getAsLong();
+    }
+
+    /** Returns the timeline by which this server judges, and from which its other periods derive. */
+    public Silence silence() {
+        return silence;
     }
 
     // Groups.
@@ -141,7 +146,7 @@ public final class Paths implements Mesh {
     public void onLeading(int group, int server, int term, long settled) {
         long now = monotonicMicros.getAsLong();
         Leader known = leaderOf(group);
-        if (known != null && term < known.term() && now - known.heardAtMicros() < SILENCE.redialMicros()) {
+        if (known != null && term < known.term() && now - known.heardAtMicros() < silence.redialMicros()) {
             return;
         }
         group(group).leader = new Leader(server, term, settled, now);
@@ -166,14 +171,14 @@ public final class Paths implements Mesh {
     public boolean tickGroupsAndIsCutOff(Set<Integer> asked) {
         long leastMicros = Long.MAX_VALUE;
         for (int number : asked) {
-            leastMicros = Math.min(leastMicros, group(number).silenceMicros.addAndGet(SILENCE.tickMicros()));
+            leastMicros = Math.min(leastMicros, group(number).silenceMicros.addAndGet(silence.tickMicros()));
         }
-        boolean selfIsSuspect = leastMicros > SILENCE.suspectMicros() && leastMicros <= SILENCE.unreachableMicros();
+        boolean selfIsSuspect = leastMicros > silence.suspectMicros() && leastMicros <= silence.unreachableMicros();
         for (int number : asked) {
             Group group = group(number);
-            group.blamed = group.silenceMicros.get() > SILENCE.unreachableMicros() && (group.blamed || !selfIsSuspect);
+            group.blamed = group.silenceMicros.get() > silence.unreachableMicros() && (group.blamed || !selfIsSuspect);
         }
-        return leastMicros >= SILENCE.downMicros();
+        return leastMicros >= silence.downMicros();
     }
 
     // Servers.
@@ -192,7 +197,7 @@ public final class Paths implements Mesh {
         Heard heard = ifUp(server);
         return heard != null
                 && heard.heartbeat().takesReplicas()
-                && monotonicMicros.getAsLong() - heard.upSinceMicros() >= STEADY_MICROS;
+                && monotonicMicros.getAsLong() - heard.upSinceMicros() >= silence.microsOf(STEADY_TICKS);
     }
 
     public boolean isFitToLead(int server, int group) {
@@ -206,7 +211,7 @@ public final class Paths implements Mesh {
         Long fitSinceMicros =
                 heard == null ? null : heard.fitSinceMicrosByGroup().get(group);
         return fitSinceMicros != null
-                && monotonicMicros.getAsLong() - fitSinceMicros >= PROVEN_MICROS
+                && monotonicMicros.getAsLong() - fitSinceMicros >= silence.microsOf(PROVEN_TICKS)
                 && isSteady(server);
     }
 
@@ -243,12 +248,12 @@ public final class Paths implements Mesh {
         long upSince = now;
         if (before != null && before.heartbeat().run() == heartbeat.run()) {
             upSince = before.upSinceMicros();
-        } else if (peer.heard == null && now - startMicros < STEADY_MICROS) {
+        } else if (peer.heard == null && now - startMicros < silence.microsOf(STEADY_TICKS)) {
             // Nothing speaks against it, and the leaders of a cluster that has just started should spread at once.
-            upSince = now - STEADY_MICROS;
+            upSince = now - silence.microsOf(STEADY_TICKS);
         }
         Map<Integer, Long> fitBefore = before == null ? Map.of() : before.fitSinceMicrosByGroup();
-        long newlyFitSince = now - startMicros < STEADY_MICROS ? upSince : now;
+        long newlyFitSince = now - startMicros < silence.microsOf(STEADY_TICKS) ? upSince : now;
         Map<Integer, Long> fitSince = new HashMap<>();
         heartbeat.fitToLead().forEach(group -> fitSince.put(group, fitBefore.getOrDefault(group, newlyFitSince)));
         peer.heard = new Heard(heartbeat, upSince, fitSince);
@@ -266,7 +271,7 @@ public final class Paths implements Mesh {
     /** Counts a heartbeat's period of silence, chooses the way to each of the other servers anew, and returns what to tell them. */
     public ToServer.Gaps tickServers(Set<Integer> others) {
         others.forEach(this::peer);
-        peers.values().forEach(peer -> peer.silenceMicros.addAndGet(SILENCE.heartbeatMicros()));
+        peers.values().forEach(peer -> peer.silenceMicros.addAndGet(silence.heartbeatMicros()));
 
         Map<Integer, Integer> ways = new HashMap<>();
         // One that is not heard cannot say whether it hears, so that way is not trusted either.
@@ -286,7 +291,7 @@ public final class Paths implements Mesh {
 
     private @Nullable Heard ifUp(int server) {
         Peer peer = peers.get(server);
-        return peer != null && peer.silenceMicros.get() < SILENCE.downMicros() ? peer.heard : null;
+        return peer != null && peer.silenceMicros.get() < silence.downMicros() ? peer.heard : null;
     }
 
     private List<Integer> those(Set<Integer> servers, Predicate<Peer> test) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import java.util.List;
@@ -15,7 +16,7 @@ class PathsTest {
     private static final int PEER = 7;
 
     private long nowMicros;
-    private final Paths paths = new Paths(new NoMesh(), () -> nowMicros);
+    private final Paths paths = new Paths(new NoMesh(), () -> nowMicros, Silence.SHIPPED);
     private final Paths.Group group = paths.group(GROUP);
 
     @Test

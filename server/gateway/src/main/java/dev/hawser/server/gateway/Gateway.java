@@ -41,7 +41,7 @@ public final class Gateway {
             Loop hubLoop,
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
-        this.loads = new Loads(paths.self(), settings.affinity(), hubLoop::nowMicros);
+        this.loads = new Loads(paths.self(), settings.affinity(), hubLoop::nowMicros, paths.silence());
         this.hub = new Hub(settings, hubLoop, clock, paths, catalog);
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
  * @param deleteRetentionMicros how long deletes are remembered, and so how far behind a process may be and still get
  *     the net change and not a fresh copy
  * @param idleShareMicros how long the copy of a share is kept after its last session has gone
- * @param silenceMicros how long a session may go without sending anything or taking any of what waits for it
  * @param turnMicros the longest that one turn may keep others waiting
  * @param longTurnMicros the same for a transaction that has said that it is long
  * @param affinity how processes are spread over the gateways
@@ -29,7 +28,6 @@ public record GatewaySettings(
         long tailBudgetBytes,
         long deleteRetentionMicros,
         long idleShareMicros,
-        long silenceMicros,
         long turnMicros,
         long longTurnMicros,
         AffinitySettings affinity,
@@ -44,7 +42,6 @@ public record GatewaySettings(
             1L << 30,
             Micros.ofSeconds(60),
             Micros.ofSeconds(60),
-            Micros.ofSeconds(10),
             Micros.ofSeconds(1),
             Micros.ofSeconds(10),
             AffinitySettings.DEFAULT,
@@ -111,7 +108,6 @@ public record GatewaySettings(
         long tailBudgetBytes = tailBudgetBytes();
         long deleteRetentionMicros = deleteRetentionMicros();
         long idleShareMicros = idleShareMicros();
-        long silenceMicros = silenceMicros();
         long turnMicros = turnMicros();
         long longTurnMicros = longTurnMicros();
         AffinitySettings affinity = affinity();
@@ -127,7 +123,6 @@ public record GatewaySettings(
                     tailBudgetBytes,
                     deleteRetentionMicros,
                     idleShareMicros,
-                    silenceMicros,
                     turnMicros,
                     longTurnMicros,
                     affinity,

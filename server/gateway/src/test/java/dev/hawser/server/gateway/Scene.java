@@ -12,6 +12,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -40,7 +41,7 @@ final class Scene implements Mesh {
 
     final ManualLoop loop = new ManualLoop();
     final ClusterClock clock = new ClusterClock(loop::nowMicros);
-    final Paths paths = new Paths(this, loop::nowMicros);
+    final Paths paths = new Paths(this, loop::nowMicros, Silence.SHIPPED);
     final ScriptedCatalog catalog = new ScriptedCatalog(2);
     final ShareEntry yard = catalog.add("yard", 1);
     final ShareEntry berth = catalog.add("berth", 2);

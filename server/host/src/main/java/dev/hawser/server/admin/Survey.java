@@ -1,7 +1,6 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
@@ -25,8 +24,8 @@ import org.slf4j.LoggerFactory;
 /** Asks every server for its report, and answers the others when they ask. It runs on the control loop. */
 public final class Survey {
     private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
-    private static final long PATIENCE_MICROS = Micros.ofSeconds(3);
-    private static final long REPEAT_MICROS = Micros.ofSeconds(1);
+    private static final int PATIENCE_TICKS = 30;
+    private static final int REPEAT_TICKS = 10;
     private static final int MAX_AT_ONCE = 32;
 
     private final Control control;
@@ -72,7 +71,13 @@ public final class Survey {
                 .filter(control.paths()::isUp)
                 .forEach(awaited::add);
         long number = control.loop().random().nextLong();
-        rounds.put(number, new Round(awaited, new TreeMap<>(), control.loop().nowMicros() + PATIENCE_MICROS, answer));
+        rounds.put(
+                number,
+                new Round(
+                        awaited,
+                        new TreeMap<>(),
+                        control.loop().nowMicros() + control.paths().silence().microsOf(PATIENCE_TICKS),
+                        answer));
         ask(number);
     }
 
@@ -114,7 +119,7 @@ public final class Survey {
         for (int server : round.awaited()) {
             courier.send(Mailbox.ofServer(server), new ToServer.AskReport(number));
         }
-        control.loop().schedule(REPEAT_MICROS, () -> ask(number));
+        control.loop().schedule(control.paths().silence().microsOf(REPEAT_TICKS), () -> ask(number));
     }
 
     private void finish(long number, Round round) {

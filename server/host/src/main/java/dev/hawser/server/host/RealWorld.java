@@ -4,6 +4,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.Server;
@@ -82,7 +83,7 @@ final class RealWorld implements World, AutoCloseable {
                         .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> true)
-                .completeOnTimeout(false, ServerSettings.STALL_MICROS, TimeUnit.MICROSECONDS)
+                .completeOnTimeout(false, Silence.SHIPPED.microsOf(ServerSettings.STALL_TICKS), TimeUnit.MICROSECONDS)
                 .join();
     }
 

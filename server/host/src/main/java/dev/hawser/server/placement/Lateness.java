@@ -6,11 +6,12 @@ import java.util.Deque;
 
 /** Tells whether a replica has applied what was committed a while ago. Under load it never has the very latest. */
 final class Lateness {
-    private final long looksAllowed;
+    private final int looksAllowed;
     private final Deque<Long> committedAtLooks = new ArrayDeque<>();
 
-    Lateness(long allowedMicros) {
-        looksAllowed = allowedMicros / Steward.PERIOD_MICROS;
+    /** A look is taken at each of the server's ticks. */
+    Lateness(int looksAllowed) {
+        this.looksAllowed = looksAllowed;
     }
 
     /** Takes a steward's next look, and tells whether the replica is in step. */

@@ -1,7 +1,6 @@
 package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.ReplicaStatus;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The control loop's handle on a replica that runs on another loop. */
 final class LocalReplica {
-    private static final long IN_STEP_MICROS = Micros.ofMillis(300);
+    private static final int IN_STEP_TICKS = 3;
 
     final Loop loop;
 
@@ -26,8 +25,8 @@ final class LocalReplica {
     final SingleFlight discarding = new SingleFlight();
     private final int self;
     private final CompletableFuture<Steward> steward = new CompletableFuture<>();
-    private final Lateness toLead = new Lateness(IN_STEP_MICROS);
-    private final Lateness toCount = new Lateness(ServerSettings.STALL_MICROS);
+    private final Lateness toLead = new Lateness(IN_STEP_TICKS);
+    private final Lateness toCount = new Lateness(ServerSettings.STALL_TICKS);
     private volatile @Nullable ReplicaStatus status;
     private volatile boolean inStep;
     private volatile boolean farBehind;

@@ -25,10 +25,10 @@ public final class SlowLeaders {
     private static final long NOTICEABLE_MICROS = Micros.ofMillis(2);
 
     /** A server that has just taken over is slow for a moment, while its code warms up. */
-    private static final long PATIENCE_MICROS = Micros.ofSeconds(4);
+    private static final int PATIENCE_TICKS = 40;
 
     /** Trying the server again costs some seconds of slowness if it has not recovered, so that must be rare. */
-    private static final long REST_MICROS = Micros.ofSeconds(600);
+    private static final int REST_TICKS = 6000;
 
     /** Groups that log less than this between two announcements are all about as idle. */
     private static final int IDLE_BYTES = 4 << 10;
@@ -38,12 +38,14 @@ public final class SlowLeaders {
     /** A group's latest announcement, and by how much its slow spells outweigh the others lately. */
     private record Pace(int server, ToServer.Leading leading, long slowMicros) {}
 
+    private final Silence silence;
     private final LongSupplier nowMicros;
     private final Map<Integer, Pace> byGroup = new TreeMap<>();
     private int slowServer;
     private long restsUntilMicros = Long.MIN_VALUE;
 
-    public SlowLeaders(LongSupplier nowMicros) {
+    public SlowLeaders(LongSupplier nowMicros, Silence silence) {
+        this.silence = silence;
         this.nowMicros = nowMicros;
     }
 
@@ -57,17 +59,18 @@ public final class SlowLeaders {
         }
         Pace before = byGroup.get(leading.group());
         long slowMicros = before != null && before.server == server ? before.slowMicros : 0;
-        slowMicros +=
-                isSlowerThanOthers(server, leading) ? Silence.SHIPPED.tickMicros() : -Silence.SHIPPED.tickMicros();
-        byGroup.put(leading.group(), new Pace(server, leading, Math.max(0, Math.min(slowMicros, PATIENCE_MICROS))));
-        if (slowMicros >= PATIENCE_MICROS && !isSlow(slowServer)) {
+        slowMicros += isSlowerThanOthers(server, leading) ? silence.tickMicros() : -silence.tickMicros();
+        byGroup.put(
+                leading.group(),
+                new Pace(server, leading, Math.max(0, Math.min(slowMicros, silence.microsOf(PATIENCE_TICKS)))));
+        if (slowMicros >= silence.microsOf(PATIENCE_TICKS) && !isSlow(slowServer)) {
             LOG.warn(
                     "Server {} replicates group {} far more slowly than other leaders do theirs, so it will lead nothing for {} minutes",
                     server,
                     leading.group(),
-                    REST_MICROS / Micros.ofSeconds(60));
+                    silence.microsOf(REST_TICKS) / Micros.ofSeconds(60));
             slowServer = server;
-            restsUntilMicros = nowMicros.getAsLong() + REST_MICROS;
+            restsUntilMicros = nowMicros.getAsLong() + silence.microsOf(REST_TICKS);
         }
     }
 

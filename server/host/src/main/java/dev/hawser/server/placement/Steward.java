@@ -1,7 +1,6 @@
 package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
@@ -19,10 +18,9 @@ import java.util.function.Consumer;
  * voters and the leader that the directory wants.
  */
 final class Steward {
-    static final long PERIOD_MICROS = Micros.ofMillis(100);
-    private static final long HAND_OVER_PAUSE_MICROS = Micros.ofSeconds(3);
-    private static final long FIRST_HAND_OVER_PAUSE_MICROS = Micros.ofSeconds(1);
-    private static final long URGENT_HAND_OVER_PAUSE_MICROS = Micros.ofMillis(500);
+    private static final int HAND_OVER_PAUSE_TICKS = 30;
+    private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
+    private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
 
     private final Control control;
     private final int group;
@@ -46,7 +44,7 @@ final class Steward {
         this.replica = replica;
         this.onStatus = onStatus;
         nextHandOverMicros = loop.nowMicros();
-        timer = loop.every(PERIOD_MICROS, this::tick);
+        timer = loop.every(control.paths().silence().tickMicros(), this::tick);
     }
 
     ReplicaReport report(long overdueIndex) {
@@ -85,7 +83,9 @@ final class Steward {
             if (!stopping) {
                 // A server that is stopping hands over before its heartbeat says so, and must not be handed the lead
                 // straight back.
-                nextHandOverMicros = Math.max(nextHandOverMicros, loop.nowMicros() + FIRST_HAND_OVER_PAUSE_MICROS);
+                nextHandOverMicros = Math.max(
+                        nextHandOverMicros,
+                        loop.nowMicros() + control.paths().silence().microsOf(FIRST_HAND_OVER_PAUSE_TICKS));
             }
             return;
         }
@@ -123,11 +123,13 @@ final class Steward {
                 .toList();
         int preferred = entry.preferredLeader();
         if (stopping) {
-            handOver(welcome.isEmpty() ? fit : welcome, URGENT_HAND_OVER_PAUSE_MICROS);
+            handOver(
+                    welcome.isEmpty() ? fit : welcome,
+                    control.paths().silence().microsOf(URGENT_HAND_OVER_PAUSE_TICKS));
         } else if (welcome.contains(preferred) && paths.isProvenFor(preferred, group)) {
-            handOver(List.of(preferred), HAND_OVER_PAUSE_MICROS);
+            handOver(List.of(preferred), control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
         } else if (!active.contains(control.self())) {
-            handOver(welcome, HAND_OVER_PAUSE_MICROS);
+            handOver(welcome, control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LatenessTest {
-    private final Lateness lateness = new Lateness(300_000);
+    private final Lateness lateness = new Lateness(3);
 
     @Test
     void aReplicaThatTrailsABusyLogByAMomentIsInStep() {

@@ -3,7 +3,6 @@ package dev.hawser.replication.replica;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointHeader;
 import dev.hawser.replication.log.Entry;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * log since the last checkpoint, so the log's limit is its own.
  */
 final class Applier {
-    private static final long SLICE_MICROS = Micros.ofMillis(5);
 
     private final Context context;
     private final StateMachine machine;
@@ -105,7 +103,7 @@ final class Applier {
         if (committed.isEmpty() || slicePosted) {
             return;
         }
-        long endMicros = context.loop.nowMicros() + SLICE_MICROS;
+        long endMicros = context.loop.nowMicros() + context.settings.applySliceMicros();
         do {
             if (pausesForFollowers(committed.element())) {
                 break;

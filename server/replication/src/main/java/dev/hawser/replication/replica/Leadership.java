@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as leader: feeds the library commands and answers, and carries its requests to the {@link Follower}s. */
 final class Leadership {
-    /** A busy leader's next append brings the commit index sooner than this, and saves a message. */
-    private static final long COMMIT_NOTICE_MICROS = 2_000;
 
     private static final int STUCK_DISK_TIMEOUTS = 5;
 
@@ -260,7 +258,7 @@ final class Leadership {
     private void planCommitNotice() {
         if (!noticePlanned) {
             noticePlanned = true;
-            context.loop.schedule(COMMIT_NOTICE_MICROS, () -> context.step(this::sendCommitNotices));
+            context.loop.schedule(context.settings.commitNoticeMicros(), () -> context.step(this::sendCommitNotices));
         }
     }
 

@@ -3,7 +3,6 @@ package dev.hawser.replication.wal;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.world.Disk;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class WriteAheadLog {
     private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int MAX_BATCH_BYTES = 8 << 20;
-    private static final long SEAL_DELAY_MICROS = Micros.ofMillis(250);
 
     /** The log may exceed the groups' allowances by this many times the smallest log that is worth a checkpoint. */
     private static final int SLACK_FACTOR = 8;
@@ -183,7 +181,7 @@ public final class WriteAheadLog {
         }
         sealPlanned = true;
         long lastSequence = sequence;
-        loop.schedule(SEAL_DELAY_MICROS, () -> {
+        loop.schedule(settings.sealDelayMicros(), () -> {
             sealPlanned = false;
             if (sequence != lastSequence) {
                 planSeal();

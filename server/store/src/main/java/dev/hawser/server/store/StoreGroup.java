@@ -32,9 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** This server's replica of one group of shares. All methods are called on the group's loop. */
 public final class StoreGroup {
     private static final int REPORT_LIMIT = 10;
-    private static final long COUNT_DATA_PERIOD_MICROS = Micros.ofMillis(100);
     private static final long NOTICEABLE_DOUBT_MICROS = Micros.ofMillis(500);
-    private static final long TIDY_PERIOD_MICROS = Micros.ofSeconds(1);
+    private static final int TIDY_PERIOD_TICKS = 10;
 
     private final GroupContext context;
     private final long bornAfter;
@@ -93,7 +92,7 @@ public final class StoreGroup {
                 .every(
                         gauge.periodMicros(),
                         () -> context.sendToGroup(context.group(), gauge.sample(context.nowMicros(), state.settled())));
-        tidying = context.loop().every(TIDY_PERIOD_MICROS, this::tidy);
+        tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
     }
 
     public GroupReport report() {
@@ -138,7 +137,7 @@ public final class StoreGroup {
     /** It looks at every share, so it is not done for every batch. Even an idle group has a batch each second. */
     private void countData() {
         if (context.nowMicros() >= countDataAtMicros) {
-            countDataAtMicros = context.nowMicros() + COUNT_DATA_PERIOD_MICROS;
+            countDataAtMicros = context.nowMicros() + context.paths().silence().tickMicros();
             context.heap().noteReplica(context.group(), state.heldBytes());
         }
     }

@@ -15,6 +15,9 @@ import java.time.Duration;
  * @param lingerMicros how long a command that is in no hurry waits for a batch, and how often waits are looked at again
  * @param hotGapMicros how closely handoffs must follow each other for a key to count as hot
  * @param maxLagMicros how far in the past a group with a hot key may stamp its commits
+ * @param headroomFactor how many mean waits for votes a busy group proposes ahead. Most votes are in by then
+ * @param slowTurnFactor a turn is slow beside another if its lease is over so many times as long
+ * @param restFactor keys rest from slow turns so many times as long as one took. Quick writers then keep over half their rate
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  */
@@ -28,6 +31,9 @@ public record StoreSettings(
         long lingerMicros,
         long hotGapMicros,
         long maxLagMicros,
+        double headroomFactor,
+        int slowTurnFactor,
+        int restFactor,
         int feedTailBytes,
         int chunkBytes) {
 
@@ -43,15 +49,18 @@ public record StoreSettings(
 
     /** An id's birth is a little older than the id, so the retentions have five minutes to spare. */
     public static final StoreSettings DEFAULT = new StoreSettings(
-            Micros.of(Duration.ofMinutes(65)),
-            Micros.of(Duration.ofDays(1).plusMinutes(5)),
-            Micros.ofSeconds(60),
-            Micros.ofSeconds(2),
-            Micros.ofMillis(100),
-            Micros.ofMillis(50),
-            Micros.ofMillis(2),
-            Micros.ofMillis(50),
-            Micros.ofMillis(30),
-            8 << 20,
-            512 << 10);
+            /* shortRetentionMicros= */ Micros.of(Duration.ofMinutes(65)),
+            /* longRetentionMicros= */ Micros.of(Duration.ofDays(1).plusMinutes(5)),
+            /* deleteRetentionMicros= */ Micros.ofSeconds(60),
+            /* parkAfterMicros= */ Micros.ofSeconds(2),
+            /* askForVotesMicros= */ Micros.ofMillis(100),
+            /* waitForMarkMicros= */ Micros.ofMillis(50),
+            /* lingerMicros= */ Micros.ofMillis(2),
+            /* hotGapMicros= */ Micros.ofMillis(50),
+            /* maxLagMicros= */ Micros.ofMillis(30),
+            /* headroomFactor= */ 1.3,
+            /* slowTurnFactor= */ 3,
+            /* restFactor= */ 2,
+            /* feedTailBytes= */ 8 << 20,
+            /* chunkBytes= */ 512 << 10);
 }

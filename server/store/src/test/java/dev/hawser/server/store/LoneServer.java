@@ -1,6 +1,7 @@
 package dev.hawser.server.store;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
@@ -27,7 +28,7 @@ public final class LoneServer implements Mesh, Roster {
                 loop,
                 new Courier(this, loop, clock),
                 clock,
-                new Paths(this, loop::nowMicros),
+                new Paths(this, loop::nowMicros, Silence.SHIPPED),
                 this,
                 StoreSettings.DEFAULT,
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),

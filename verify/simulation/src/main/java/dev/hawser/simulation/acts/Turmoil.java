@@ -34,6 +34,9 @@ public final class Turmoil {
         for (int left = dice.between(2, 5); left > 0; left--) {
             crowd.add();
         }
+        if (dice.chance(0.3)) {
+            crowd.addOfDrawnConnection();
+        }
         Operator operator = dice.chance(0.1) ? new Operator(cluster, dice.fork(), false, stage::planShares) : null;
         var nemesis = new Nemesis(cluster, crowd, dice.fork(), () -> operator != null && !operator.isDone());
         // A replica moves only to a server that has been up for five seconds.

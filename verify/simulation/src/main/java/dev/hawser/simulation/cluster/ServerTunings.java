@@ -1,6 +1,9 @@
 package dev.hawser.simulation.cluster;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.ServerSettings;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
 import dev.hawser.server.store.StoreSettings;
@@ -8,12 +11,40 @@ import dev.hawser.simulation.world.Dice;
 
 /**
  * Draws a server's tunables from far below their defaults to far above them. Such a cluster may crawl, but must give no wrong answer.
- * The retentions of outcomes are left alone, since those are promised.
+ * The retentions of outcomes are left to the {@link Shape}, since the checks must know them.
  */
 final class ServerTunings {
     private ServerTunings() {}
 
-    static StoreSettings drawStore(StoreSettings usual, Dice dice) {
+    static ServerSettings draw(ServerSettings usual, Dice dice) {
+        // Servers whose ticks are far apart get little done together, so some keep the usual one.
+        Silence silence = dice.chance(0.5) ? usual.silence() : drawSilence(dice);
+        return usual.withSilence(silence)
+                .withReplication(drawReplication(usual.replication(), silence, dice))
+                .withStore(drawStore(usual.store(), dice))
+                .withGateway(drawGateway(usual.gateway(), dice));
+    }
+
+    /** The order of the thresholds leaves the period of probes little freedom beside the tick. */
+    static Silence drawSilence(Dice dice) {
+        long tickMicros = dice.scaled(Micros.ofMillis(5), Micros.ofSeconds(2));
+        return new Silence(tickMicros, tickMicros * dice.between(220, 280) / 100);
+    }
+
+    /** The shape has drawn the sizes. */
+    private static ReplicationSettings drawReplication(ReplicationSettings usual, Silence silence, Dice dice) {
+        long electionTimeoutMicros = dice.scaled(Micros.ofMillis(15), silence.unreachableMicros() / 2 - 1);
+        return new ReplicationSettings(
+                /* heartbeatMicros= */ dice.scaled(Micros.ofMillis(4), electionTimeoutMicros / 3),
+                electionTimeoutMicros,
+                usual.segmentBytes(),
+                usual.entryBytes(),
+                usual.checkpointLogBytes(),
+                usual.checkpointEntries(),
+                usual.checkpointBytesPerSecond());
+    }
+
+    private static StoreSettings drawStore(StoreSettings usual, Dice dice) {
         return new StoreSettings(
                 usual.shortRetentionMicros(),
                 usual.longRetentionMicros(),
@@ -24,16 +55,19 @@ final class ServerTunings {
                 /* lingerMicros= */ dice.scaled(200, Micros.ofSeconds(3)),
                 /* hotGapMicros= */ anyTime(dice),
                 /* maxLagMicros= */ anyTime(dice),
+                /* headroomFactor= */ dice.oneOf(0, 1, 30, 1_000),
+                /* slowTurnFactor= */ dice.oneOf(0, 1, 3, 1_000),
+                /* restFactor= */ dice.oneOf(0, 2, 1_000),
                 /* feedTailBytes= */ (int) dice.scaled(1, 1 << 24),
                 /* chunkBytes= */ (int) dice.scaled(1, 1 << 20));
     }
 
-    static GatewaySettings drawGateway(GatewaySettings usual, Dice dice) {
+    private static GatewaySettings drawGateway(GatewaySettings usual, Dice dice) {
         return usual.withLimits((int) dice.scaled(1, 1_000), (int) dice.scaled(1, 10_000), (int) dice.scaled(1, 10_000))
                 .withBeat(dice.scaled(Micros.ofMillis(2), Micros.ofSeconds(10)))
                 .withTail(anyTime(dice), (int) dice.scaled(1, 1 << 24))
-                .withAffinity(new AffinitySettings(
-                        anyTime(dice), dice.between(0, 100) / 100.0, dice.oneOf(0, 1, 1_000), anyTime(dice)))
+                .withAffinity(
+                        new AffinitySettings(anyTime(dice), dice.between(0, 100) / 100.0, dice.oneOf(0, 1, 1_000)))
                 .withTailBudget(dice.scaled(1, 1 << 30))
                 .withTurns(anyTime(dice), anyTime(dice))
                 .withRetentions(anyTime(dice), anyTime(dice));

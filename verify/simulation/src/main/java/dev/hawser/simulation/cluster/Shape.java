@@ -137,6 +137,9 @@ public record Shape(
                 usual.lingerMicros(),
                 dice.chance(0.3) ? usual.hotGapMicros() : Micros.ofSeconds(2),
                 usual.maxLagMicros(),
+                usual.headroomFactor(),
+                usual.slowTurnFactor(),
+                usual.restFactor(),
                 (int) dice.scaled(500, 200_000),
                 (int) dice.scaled(64, 8_000));
     }

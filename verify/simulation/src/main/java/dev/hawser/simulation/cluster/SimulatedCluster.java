@@ -1,11 +1,11 @@
 package dev.hawser.simulation.cluster;
 
 import dev.hawser.client.ClientTuning;
+import dev.hawser.client.connection.ConnectionTuning;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.ServerSettings;
 import dev.hawser.server.directory.Founding;
-import dev.hawser.server.gateway.GatewaySettings;
-import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Links;
 import dev.hawser.simulation.world.Meshes;
@@ -131,12 +131,11 @@ public final class SimulatedCluster {
         }
     }
 
-    StoreSettings nextStoreSettings() {
-        return drawsServerTunings ? ServerTunings.drawStore(shape.store(), dice) : shape.store();
-    }
-
-    GatewaySettings nextGatewaySettings() {
-        return drawsServerTunings ? ServerTunings.drawGateway(shape.gateway(), dice) : shape.gateway();
+    /** Returns the settings for a server that is starting. */
+    ServerSettings tune(ServerSettings untuned) {
+        ServerSettings usual =
+                untuned.withStore(shape.store()).withGateway(shape.gateway()).withReplication(shape.replication());
+        return drawsServerTunings ? ServerTunings.draw(usual, dice) : usual;
     }
 
     /** Starts a process whose bodies wait for up to so long on a loop of their own, or with 0, run at once. */
@@ -156,7 +155,12 @@ public final class SimulatedCluster {
 
     /** Starts a process that is tuned at random. */
     public SimulatedClient newClientOfDrawnTuning(int bodyLagMicros) {
-        return newClient(bodyLagMicros, gateways(), ClientTunings.draw(dice));
+        return newClient(bodyLagMicros, gateways(), ClientTunings.draw(dice, ConnectionTuning.DEFAULT));
+    }
+
+    /** Starts a process whose connection is tuned at random too. It may never get anywhere, so no bound on time holds for it. */
+    public SimulatedClient newClientOfDrawnConnection(int bodyLagMicros) {
+        return newClient(bodyLagMicros, gateways(), ClientTunings.draw(dice, ClientTunings.drawConnection(dice)));
     }
 
     private SimulatedClient newClient(int bodyLagMicros, List<SimulatedServer> given, ClientTuning tuning) {

@@ -156,12 +156,9 @@ public final class SimulatedServer {
 
     private void run(World world) {
         Shape shape = cluster.shape();
-        ServerSettings settings = ServerSettings.of(member, cluster.seeds())
+        ServerSettings settings = cluster.tune(ServerSettings.of(member, cluster.seeds())
                 .withLoops(shape.loops(), shape.loops())
-                .withHeap(heapBytes)
-                .withStore(cluster.nextStoreSettings())
-                .withGateway(cluster.nextGatewaySettings())
-                .withReplication(shape.replication());
+                .withHeap(heapBytes));
         try {
             Server server = Server.start(settings, world, Authenticator.ALLOW_ALL);
             running = server;

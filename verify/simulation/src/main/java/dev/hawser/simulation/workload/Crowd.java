@@ -13,6 +13,7 @@ public final class Crowd {
     private final Mix mix;
     private final Dice dice;
     private final List<Application> applications = new ArrayList<>();
+    private final List<SimulatedClient> ofDrawnConnections = new ArrayList<>();
 
     public Crowd(SimulatedCluster cluster, Audit audit, Mix mix, Dice dice) {
         this.cluster = cluster;
@@ -27,6 +28,13 @@ public final class Crowd {
         applications.add(new Application(audit, mix, client, this::clients, dice.fork()));
     }
 
+    /** Starts one more application, whose connection is tuned at random. It dies when the crowd stops, as progress is demanded next. */
+    public void addOfDrawnConnection() {
+        SimulatedClient client = cluster.newClientOfDrawnConnection(dice.oneOf(0, 50, 2_000));
+        ofDrawnConnections.add(client);
+        applications.add(new Application(audit, mix, client, this::clients, dice.fork()));
+    }
+
     /** Returns the processes that are alive. */
     public List<SimulatedClient> clients() {
         return applications.stream()
@@ -37,5 +45,6 @@ public final class Crowd {
 
     public void stop() {
         applications.forEach(Application::stop);
+        ofDrawnConnections.forEach(client -> client.process().kill());
     }
 }

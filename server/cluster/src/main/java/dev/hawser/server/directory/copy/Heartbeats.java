@@ -2,7 +2,6 @@ package dev.hawser.server.directory.copy;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
@@ -22,7 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Heartbeats {
     private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
-    private static final long FETCH_PATIENCE_MICROS = Micros.ofMillis(300);
     private static final long COMPLAINT_PERIOD_MICROS = Micros.ofSeconds(10);
 
     private final Loop loop;
@@ -60,7 +58,7 @@ public final class Heartbeats {
 
     public Timer start() {
         beat();
-        return loop.every(Silence.SHIPPED.heartbeatMicros(), this::beat);
+        return loop.every(paths.silence().heartbeatMicros(), this::beat);
     }
 
     /** Returns the number that tells this run of the server from its others. */
@@ -77,7 +75,7 @@ public final class Heartbeats {
         }
         paths.onHeartbeat(from, heartbeat);
         if (heartbeat.version() > copy.version() && loop.nowMicros() >= nextFetchMicros) {
-            nextFetchMicros = loop.nowMicros() + FETCH_PATIENCE_MICROS;
+            nextFetchMicros = loop.nowMicros() + paths.silence().resendMicros();
             send(from, new ToServer.AskDirectory(copy.shares().revision()));
         } else if (heartbeat.version() < copy.version()) {
             // It may be new or removed, and then gets no other heartbeat.

@@ -3,7 +3,7 @@ package dev.hawser.server.directory.group;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
@@ -23,10 +23,7 @@ import java.util.Objects;
  * that was decided before it was submitted. It runs on the server's control loop.
  */
 public final class DirectoryClient {
-    /** How long a command is repeated before its sender is told that the directory is unavailable. */
-    public static final long PATIENCE_MICROS = Micros.ofSeconds(5);
 
-    private static final long REPEAT_MICROS = Micros.ofMillis(200);
     private static final int MAX_PENDING = 1_024;
     private static final int MAX_PENDING_BYTES = 16 << 20;
     private static final int MAX_WAITING_FENCES = 65_536;
@@ -35,6 +32,7 @@ public final class DirectoryClient {
     private static final Problem UNAVAILABLE = new Problem(
             Problem.Code.UNAVAILABLE, "the directory (group 0) has no leader that can be reached; see 'hawser status'");
 
+    private final Silence silence;
     private final Loop loop;
     private final Courier courier;
     private final DirectoryCopy copy;
@@ -45,7 +43,8 @@ public final class DirectoryClient {
     private long nextFenceBirth;
     private boolean fencing;
 
-    public DirectoryClient(Loop loop, Courier courier, DirectoryCopy copy) {
+    public DirectoryClient(Loop loop, Courier courier, DirectoryCopy copy, Silence silence) {
+        this.silence = silence;
         this.loop = loop;
         this.courier = courier;
         this.copy = copy;
@@ -70,7 +69,7 @@ public final class DirectoryClient {
         }
         // It is random, so that a late answer to an earlier run of this server is not taken for a fresh one.
         long number = loop.random().nextLong();
-        pending.put(number, new Pending(command, bytes, loop.nowMicros() + PATIENCE_MICROS, answer));
+        pending.put(number, new Pending(command, bytes, loop.nowMicros() + silence.patienceMicros(), answer));
         pendingBytes += bytes;
         repeat(number);
     }
@@ -148,7 +147,7 @@ public final class DirectoryClient {
                 courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
             }
         }
-        loop.schedule(REPEAT_MICROS, () -> repeat(number));
+        loop.schedule(silence.repeatMicros(), () -> repeat(number));
     }
 
     private Answer<Directory> finish(long number) {

@@ -10,13 +10,11 @@ import dev.hawser.kernel.runtime.Micros;
  * @param tolerance the fraction by which a gateway's load may be over the mean while it still takes processes. It gives them away
  *     at twice that
  * @param movesAtOnce how many of a gateway's working processes may be on their way to others
- * @param restMicros how long a process is left alone after it has declined a referral
  */
-public record AffinitySettings(long steadyMicros, double tolerance, int movesAtOnce, long restMicros) {
-    public static final AffinitySettings DEFAULT =
-            new AffinitySettings(Micros.ofSeconds(15), 0.125, 16, Micros.ofSeconds(15));
+public record AffinitySettings(long steadyMicros, double tolerance, int movesAtOnce) {
+    public static final AffinitySettings DEFAULT = new AffinitySettings(Micros.ofSeconds(15), 0.125, 16);
 
     public AffinitySettings withSteady(long micros) {
-        return new AffinitySettings(micros, tolerance, movesAtOnce, restMicros);
+        return new AffinitySettings(micros, tolerance, movesAtOnce);
     }
 }

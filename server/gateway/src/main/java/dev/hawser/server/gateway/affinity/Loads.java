@@ -1,6 +1,6 @@
 package dev.hawser.server.gateway.affinity;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Loads {
     /** By then a process has started its next session, and that gateway's heartbeat has arrived. */
-    private static final long ARRIVAL_MICROS = Micros.ofMillis(400);
+    private static final int ARRIVAL_TICKS = 4;
 
     /** A move is remembered until the next review has seen it. */
-    private static final long MEMORY_MICROS = Micros.ofSeconds(1);
+    private static final int MEMORY_TICKS = 10;
 
+    private final Silence silence;
     private final int self;
     private final AffinitySettings settings;
     private final LongSupplier nowMicros;
@@ -49,7 +50,8 @@ public final class Loads {
         }
     }
 
-    public Loads(int self, AffinitySettings settings, LongSupplier nowMicros) {
+    public Loads(int self, AffinitySettings settings, LongSupplier nowMicros, Silence silence) {
+        this.silence = silence;
         this.self = self;
         this.settings = settings;
         this.nowMicros = nowMicros;
@@ -65,7 +67,7 @@ public final class Loads {
                 .toList();
         readySinceMicros.keySet().retainAll(ready);
         ready.forEach(server -> readySinceMicros.putIfAbsent(server, now));
-        moves.removeIf(move -> move.hasLeft && now - move.leftAtMicros >= MEMORY_MICROS);
+        moves.removeIf(move -> move.hasLeft && now - move.leftAtMicros >= silence.microsOf(MEMORY_TICKS));
     }
 
     /** Returns the load of all this gateway's processes, for its heartbeat. */
@@ -82,7 +84,8 @@ public final class Loads {
         Map<Integer, Integer> arriving = new HashMap<>();
         int staying = ownLoad;
         for (Move move : moves) {
-            boolean hasArrived = move.hasLeft && nowMicros.getAsLong() - move.leftAtMicros >= ARRIVAL_MICROS;
+            boolean hasArrived =
+                    move.hasLeft && nowMicros.getAsLong() - move.leftAtMicros >= silence.microsOf(ARRIVAL_TICKS);
             arriving.merge(move.to.server(), hasArrived ? 0 : move.load, Integer::sum);
             staying -= move.hasLeft ? 0 : move.load;
         }

@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToProcess.Committed;
@@ -37,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * only makes sure that each of them gets its part, and reads the verdict off their votes.
  */
 public final class Commits {
-
-    private static final long BETTER_REASON_MICROS = Micros.ofMillis(200);
 
     private static final Problem OVERLOADED =
             new Problem(Code.OVERLOADED, "too many commits, or too large ones, are in flight");
@@ -171,7 +168,8 @@ public final class Commits {
         } else if (flight.tally.isDenied() && !flight.mayGetBetterReason()) {
             deny(flight);
         } else if (flight.tally.isDenied()) {
-            flight.denyAtMicros = Math.min(flight.denyAtMicros, nowMicros + BETTER_REASON_MICROS);
+            flight.denyAtMicros =
+                    Math.min(flight.denyAtMicros, nowMicros + routes.silence().repeatMicros());
         }
     }
 
@@ -261,6 +259,6 @@ public final class Commits {
 
     private GroupLoad load(int group) {
         return loads.computeIfAbsent(
-                group, unused -> new GroupLoad(routes.loop().nowMicros()));
+                group, unused -> new GroupLoad(routes.loop().nowMicros(), routes.silence()));
     }
 }

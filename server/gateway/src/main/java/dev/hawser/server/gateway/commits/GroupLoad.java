@@ -1,6 +1,6 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.WaitForecast;
 
 /**
@@ -11,24 +11,26 @@ import dev.hawser.kernel.runtime.WaitForecast;
  */
 final class GroupLoad {
     /** The deadline that the rule is given. An attempt does not name its own, and it waits here with a snapshot that goes stale. */
-    private static final long LONGEST_WAIT_MICROS = Micros.ofSeconds(3);
+    private static final int LONGEST_WAIT_TICKS = 30;
 
     /** A new leader, whose code is not yet optimised, is up to speed sooner. */
-    private static final long SLOW_SPELL_MICROS = Micros.ofMillis(6_500);
+    private static final int SLOW_SPELL_TICKS = 65;
 
     /** The group is always given what it gets through in so long, which keeps it busy. */
-    private static final long BUSY_MICROS = Micros.ofMillis(500);
+    private static final int BUSY_TICKS = 5;
 
     /** It is always given so many, as it may not have shown yet what it gets through. */
     private static final int LEAST_AWAITED = 256;
 
+    private final Silence silence;
     private final WaitForecast forecast;
     private int awaited;
     private long usualMicros;
     private long newestAnsweredMicros = Long.MIN_VALUE;
 
-    GroupLoad(long nowMicros) {
-        forecast = new WaitForecast(SLOW_SPELL_MICROS, nowMicros, 0);
+    GroupLoad(long nowMicros, Silence silence) {
+        this.silence = silence;
+        forecast = new WaitForecast(silence.microsOf(SLOW_SPELL_TICKS), nowMicros, 0);
     }
 
     void asked() {
@@ -51,8 +53,9 @@ final class GroupLoad {
     }
 
     boolean isFull() {
-        return awaited >= Math.max(LEAST_AWAITED, forecast.servedIn(BUSY_MICROS))
-                && forecast.predictedWaitMicros(awaited, (double) LEAST_AWAITED / BUSY_MICROS) > LONGEST_WAIT_MICROS;
+        return awaited >= Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(BUSY_TICKS)))
+                && forecast.predictedWaitMicros(awaited, (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS))
+                        > silence.microsOf(LONGEST_WAIT_TICKS);
     }
 
     /** Tells whether the group has voted on anything that it was first asked after the time. */

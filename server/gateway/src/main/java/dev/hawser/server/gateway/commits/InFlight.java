@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.AttemptId;
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An attempt that has been admitted and has no verdict yet. */
 final class InFlight {
-    private static final long FIRST_REPEAT_MICROS = Micros.ofMillis(300);
-    private static final long MAX_REPEAT_MICROS = Micros.ofSeconds(2);
 
     /** A large attempt is given the time that it would take at this many bytes in a microsecond. */
     private static final int SLOWEST_BYTES_PER_MICRO = 8;
@@ -113,18 +110,20 @@ final class InFlight {
                 load.asked();
             }
             askedAtMicros = nowMicros;
-            repeatMicros = FIRST_REPEAT_MICROS;
+            repeatMicros = routes.silence().resendMicros();
             send(routes, nowMicros);
         }
 
         void repeatIfDue(Routes routes, long nowMicros) {
+            long mostMicros = routes.silence().unreachableMicros();
             // Once a later attempt has got through, the way is open again and there is no cause to back off.
-            long backOffMicros = load.hasAnsweredSince(sentAtMicros) ? FIRST_REPEAT_MICROS : repeatMicros;
+            long backOffMicros =
+                    load.hasAnsweredSince(sentAtMicros) ? routes.silence().resendMicros() : repeatMicros;
             // Repeating what merely waits in a busy leader's queue would add to the load that made it wait.
-            long patienceMicros = Math.max(backOffMicros, Math.min(3 * load.usualMicros(), MAX_REPEAT_MICROS));
+            long patienceMicros = Math.max(backOffMicros, Math.min(3 * load.usualMicros(), mostMicros));
             long transferMicros = (long) sendings * message.bytes().length() / SLOWEST_BYTES_PER_MICRO;
             if (awaited && nowMicros - sentAtMicros >= patienceMicros + transferMicros) {
-                repeatMicros = Math.min(2 * repeatMicros, MAX_REPEAT_MICROS);
+                repeatMicros = Math.min(2 * repeatMicros, mostMicros);
                 send(routes, nowMicros);
             }
         }

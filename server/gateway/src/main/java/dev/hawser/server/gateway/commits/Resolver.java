@@ -1,7 +1,6 @@
 package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess.Resolution;
 import dev.hawser.server.directory.Answer;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * would say <em>nothing written</em>.
  */
 public final class Resolver {
-    private static final long REPEAT_MICROS = Micros.ofMillis(200);
-    private static final long PATIENCE_MICROS = Micros.ofSeconds(5);
     private static final int MAX_PURSUED = 1_024;
 
     /** More than this are asked about more rarely, as repeats would feed the very delay that causes them. */
@@ -94,10 +91,14 @@ public final class Resolver {
     }
 
     public void tick() {
-        long repeatMicros = Math.max(REPEAT_MICROS, REPEAT_MICROS * pursued.size() / MAX_REPEATS_PER_PERIOD);
+        long repeatMicros = Math.max(
+                routes.silence().repeatMicros(),
+                routes.silence().repeatMicros() * pursued.size() / MAX_REPEATS_PER_PERIOD);
         List.copyOf(pursued).forEach(inquiry -> inquiry.tick(repeatMicros));
         long nowMicros = routes.loop().nowMicros();
-        while (!waiting.isEmpty() && nowMicros - waiting.element().startedAtMicros >= PATIENCE_MICROS) {
+        while (!waiting.isEmpty()
+                && nowMicros - waiting.element().startedAtMicros
+                        >= routes.silence().patienceMicros()) {
             waiting.remove().fail(new Problem(Problem.Code.UNAVAILABLE, "too many ids are being resolved"));
         }
     }
@@ -153,7 +154,7 @@ public final class Resolver {
 
         void tick(long repeatMicros) {
             long nowMicros = routes.loop().nowMicros();
-            if (nowMicros - startedAtMicros >= PATIENCE_MICROS) {
+            if (nowMicros - startedAtMicros >= routes.silence().patienceMicros()) {
                 fail(new Problem(Problem.Code.UNAVAILABLE, "the outcome still depends on groups " + awaited()));
             } else if (nowMicros - askedAtMicros >= repeatMicros) {
                 askAll();

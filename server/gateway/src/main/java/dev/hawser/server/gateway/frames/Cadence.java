@@ -1,26 +1,28 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 
 /** Says which beats one session can do without, and when it has been too long without a frame. */
 final class Cadence {
     /** With nothing else to say, a frame still moves the view this often. */
-    private static final long QUIET_MICROS = Micros.ofMillis(300);
+    private static final int QUIET_TICKS = 3;
 
     /** A process that has taken a turn keeps the full beat this long, since a stale view would make it lose again. */
-    private static final long CONTENDER_MICROS = Micros.ofSeconds(5);
+    private static final int CONTENDER_TICKS = 50;
 
+    private final Silence silence;
     private final Loop loop;
     private final Pacer pacer;
     private long lastFrameAtMicros;
     private long contendsUntilMicros = Long.MIN_VALUE;
 
     /** A session that resumes with shares is owed a frame from the start. */
-    Cadence(Loop loop, Pacer pacer, boolean resumes) {
+    Cadence(Loop loop, Pacer pacer, boolean resumes, Silence silence) {
+        this.silence = silence;
         this.loop = loop;
         this.pacer = pacer;
-        this.lastFrameAtMicros = loop.nowMicros() - (resumes ? QUIET_MICROS : 0);
+        this.lastFrameAtMicros = loop.nowMicros() - (resumes ? silence.microsOf(QUIET_TICKS) : 0);
     }
 
     void onFrame() {
@@ -28,7 +30,7 @@ final class Cadence {
     }
 
     void onTurn() {
-        contendsUntilMicros = loop.nowMicros() + CONTENDER_MICROS;
+        contendsUntilMicros = loop.nowMicros() + silence.microsOf(CONTENDER_TICKS);
     }
 
     boolean canSkipBeat() {
@@ -39,6 +41,6 @@ final class Cadence {
     }
 
     boolean hasBeenQuiet() {
-        return loop.nowMicros() - lastFrameAtMicros >= QUIET_MICROS;
+        return loop.nowMicros() - lastFrameAtMicros >= silence.microsOf(QUIET_TICKS);
     }
 }

@@ -70,7 +70,7 @@ public final class FrameStream {
         this.view = view;
         this.joins = new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
-        this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty());
+        this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
         this.maker = new FrameMaker(routes, counts, open, joins, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
         shares.forEach(open::add);

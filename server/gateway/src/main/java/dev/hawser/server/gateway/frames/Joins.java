@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess.Failed;
@@ -19,18 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The opens of one session that wait for their shares to be ready. Frames of the other shares go on meanwhile. */
 final class Joins {
-    private static final long UNREACHABLE_PATIENCE_MICROS = Micros.ofSeconds(2);
-    private static final long PATIENCE_MICROS = Micros.ofSeconds(60);
+    private static final int PATIENCE_TICKS = 600;
     private static final long FIRST_CHECK_MICROS = 500;
 
     /**
      * A group that is steadily slower than the others would never catch up with the view. So when a join has lacked
      * nothing else for a while, the view waits for it during a part of each cycle.
      */
-    private static final long CHASE_MICROS = Micros.ofMillis(100);
+    private static final int CHASE_TICKS = 1;
 
-    private static final long HOLD_MICROS = Micros.ofMillis(500);
-    private static final long CYCLE_MICROS = Micros.ofSeconds(2);
+    private static final int HOLD_TICKS = 5;
+    private static final int CYCLE_TICKS = 20;
 
     private final Routes routes;
     private final Outlet outlet;
@@ -137,10 +135,13 @@ final class Joins {
     }
 
     private boolean holdsViewBack(Join join) {
-        long phaseMicros = (routes.loop().nowMicros() - join.chasingSinceMicros) % CYCLE_MICROS;
+        long phaseMicros = (routes.loop().nowMicros() - join.chasingSinceMicros)
+                % routes.silence().microsOf(CYCLE_TICKS);
         return join.chasing
-                && phaseMicros >= CHASE_MICROS
-                && phaseMicros < CHASE_MICROS + HOLD_MICROS
+                && phaseMicros >= routes.silence().microsOf(CHASE_TICKS)
+                && phaseMicros
+                        < routes.silence().microsOf(CHASE_TICKS)
+                                + routes.silence().microsOf(HOLD_TICKS)
                 && Arrays.stream(join.shares.groups()).noneMatch(group -> routes.seemsLeaderless(group.group()));
     }
 
@@ -157,7 +158,7 @@ final class Joins {
 
     private @Nullable Problem whyHopeless(Join join) {
         long waitedMicros = routes.loop().nowMicros() - join.askedAtMicros;
-        if (waitedMicros < UNREACHABLE_PATIENCE_MICROS) {
+        if (waitedMicros < routes.silence().unreachableMicros()) {
             return null;
         }
         GroupProgress own = join.shares.unreachableGroup();
@@ -165,7 +166,7 @@ final class Joins {
         if (blocking != null) {
             return Routes.unavailable(blocking.group());
         }
-        return waitedMicros < PATIENCE_MICROS
+        return waitedMicros < routes.silence().microsOf(PATIENCE_TICKS)
                 ? null
                 : new Problem(Problem.Code.UNAVAILABLE, "the gateway could not bring the shares up to date in time");
     }

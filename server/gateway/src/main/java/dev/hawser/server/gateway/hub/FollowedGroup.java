@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToGroup;
@@ -32,6 +33,7 @@ final class FollowedGroup {
     /** A share that will be in the feed from a filter on. */
     private record Awaited(ShareTap tap, long filter) {}
 
+    private final Silence silence;
     private final GatewaySettings settings;
     private final Loop loop;
     private final GroupProgress progress;
@@ -58,7 +60,9 @@ final class FollowedGroup {
             GroupProgress progress,
             Folder folder,
             Consumer<ToGroup> leader,
-            Predicate<ShareTap> forget) {
+            Predicate<ShareTap> forget,
+            Silence silence) {
+        this.silence = silence;
         this.forget = forget;
         this.settings = settings;
         this.progress = progress;
@@ -66,7 +70,7 @@ final class FollowedGroup {
         this.cursor = new FeedCursor(leader, loop.random().nextLong(1L << 62));
         this.loop = loop;
         this.copier = new Copier(loop, leader, this::onLoaded);
-        this.policy = new TailPolicy(settings);
+        this.policy = new TailPolicy(settings, silence.tickMicros());
     }
 
     GroupProgress progress() {
@@ -233,7 +237,7 @@ final class FollowedGroup {
 
     private void sweep(HeldShare share, int limitBytes) {
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
-        long idleMicros = Hub.TICK_MICROS * SWEEP_TICKS * share.idleSweeps;
+        long idleMicros = silence.microsOf(SWEEP_TICKS) * share.idleSweeps;
         if (idleMicros > settings.idleShareMicros() && dropIfUnheld(share)) {
             return;
         }

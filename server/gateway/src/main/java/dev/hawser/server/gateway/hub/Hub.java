@@ -1,7 +1,6 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewaySettings;
@@ -32,7 +31,6 @@ import java.util.function.Consumer;
  * something arrives knows that every higher round began afterwards. The answers also show which groups can be reached.
  */
 public final class Hub {
-    static final long TICK_MICROS = Silence.SHIPPED.tickMicros();
 
     /** Each question costs a group a batch, so those that no session uses are asked less often. */
     private static final int UNUSED_GROUP_TICKS = 3;
@@ -74,7 +72,7 @@ public final class Hub {
         round.set(firstRound);
         courier.open(Mailbox.Kind.HUB, 0, ToHub::read, (from, message) -> take(message));
         paths.onNewLeader(loop, this::leaderChanged);
-        loop.every(TICK_MICROS, this::tick);
+        loop.every(paths.silence().tickMicros(), this::tick);
         tick();
     }
 
@@ -224,7 +222,8 @@ public final class Hub {
         FollowedGroup group = groups.get(number);
         if (group == null) {
             Consumer<ToGroup> leader = message -> paths.sendToLeader(courier, number, message);
-            group = new FollowedGroup(settings, loop, progress(number), folder, leader, this::forgetIfUnheld);
+            group = new FollowedGroup(
+                    settings, loop, progress(number), folder, leader, this::forgetIfUnheld, paths.silence());
             groups.put(number, group);
         }
         return group;

@@ -1,7 +1,6 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.GatewaySettings;
 
 /** Decides how much of the tails of one group's shares is old enough to fold. */
@@ -13,7 +12,7 @@ final class TailPolicy {
      * No view may lie below a base, so a base must stay behind the closed times of the other groups, and those stand
      * still for up to two seconds before they park an attempt.
      */
-    private static final long YOUNG_MICROS = Micros.ofSeconds(3);
+    private static final int YOUNG_TICKS = 30;
 
     private final int tailBytes;
     private final int tailTicks;
@@ -24,10 +23,10 @@ final class TailPolicy {
 
     private int newest;
 
-    TailPolicy(GatewaySettings settings) {
+    TailPolicy(GatewaySettings settings, long tickMicros) {
         tailBytes = settings.tailBytes();
-        tailTicks = (int) (settings.tailMicros() / Hub.TICK_MICROS);
-        youngTicks = Math.min(tailTicks, (int) (YOUNG_MICROS / Hub.TICK_MICROS));
+        tailTicks = (int) (settings.tailMicros() / tickMicros);
+        youngTicks = Math.min(tailTicks, YOUNG_TICKS);
         closedAtTick = new long[tailTicks + 1];
     }
 

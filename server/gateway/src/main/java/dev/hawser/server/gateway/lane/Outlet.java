@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.ToProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +95,8 @@ public final class Outlet {
     }
 
     /** Has frames keep to a {@link SendWindow}. It must be called before anything is sent. */
-    public void paceByReceipts() {
-        window = new SendWindow();
+    public void paceByReceipts(Silence silence) {
+        window = new SendWindow(silence);
     }
 
     public void onReceipt(long bytes) {

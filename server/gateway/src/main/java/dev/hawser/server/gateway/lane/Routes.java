@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.gateway.hub.GroupProgress;
@@ -44,6 +45,10 @@ public final class Routes {
 
     public Loop loop() {
         return loop;
+    }
+
+    public Silence silence() {
+        return paths.silence();
     }
 
     public Trace trace() {

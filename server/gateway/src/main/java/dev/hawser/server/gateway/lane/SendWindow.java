@@ -1,7 +1,7 @@
 package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -18,10 +18,6 @@ import java.util.Deque;
 final class SendWindow {
     /** A session starts with this. It is a second of a link of 64 kbit/s, and doubles with each round trip on a fast one. */
     private static final int LEAST_BYTES = 8 << 10;
-    /** How long a packet may queue. It is well above the pauses of a healthy process, and well below any sign of silence. */
-    private static final long QUEUEING_MICROS = Micros.ofMillis(150);
-    /** A link is called slow once packets have queued on it for this long, while it went on delivering them. */
-    private static final long SLOW_AFTER_MICROS = Micros.ofSeconds(1);
     /** The window is sent in so many parts, and a receipt is asked for each. */
     private static final int PARTS = 4;
     /** Later packets count as part of the last one, so a process that gives no receipts costs bounded memory. */
@@ -29,6 +25,11 @@ final class SendWindow {
 
     /** A packet on its way: where it ends in the stream, when it left, and how much had been received by then. */
     private record Packet(long end, long sentMicros, long receivedBefore) {}
+
+    /** How long a packet may queue. It is well above the pauses of a healthy process, and well below any sign of silence. */
+    private final long allowedMicros;
+    /** A link is called slow once packets have queued on it for this long, while it went on delivering them. */
+    private final long slowAfterMicros;
 
     private final Deque<Packet> packets = new ArrayDeque<>();
     private long limitBytes = LEAST_BYTES;
@@ -38,6 +39,11 @@ final class SendWindow {
     private long roundTripMicros = Long.MAX_VALUE;
     private long progressAtMicros;
     private long queuedForMicros;
+
+    SendWindow(Silence silence) {
+        allowedMicros = silence.tickMicros() * 3 / 2;
+        slowAfterMicros = silence.microsOf(10);
+    }
 
     /** Tells whether frames must wait, with so many more bytes about to be sent. */
     boolean isFull(int pendingBytes) {
@@ -50,7 +56,7 @@ final class SendWindow {
 
     /** Tells whether the link, or the process behind it, has for a while been carrying all that it can. */
     boolean isSlow() {
-        return queuedForMicros >= SLOW_AFTER_MICROS;
+        return queuedForMicros >= slowAfterMicros;
     }
 
     /** Tells whether the next packet, which has so many bytes, should ask for a receipt. If so, it must. */
@@ -84,7 +90,7 @@ final class SendWindow {
         // A receipt that comes with a probe may be late. So it proves a queue only by the oldest packet that it lacks.
         Packet oldest = packets.peek();
         long queueingMicros = oldest == null ? 0 : Math.max(0, nowMicros - oldest.sentMicros - roundTripMicros);
-        if (oldest != null && queueingMicros > QUEUEING_MICROS) {
+        if (oldest != null && queueingMicros > allowedMicros) {
             limitBytes = Math.max(LEAST_BYTES, Math.min(limitBytes, limitAtRateSince(oldest, nowMicros)));
         } else if (arrived != null && wasHalfUsed) {
             limitBytes = Math.max(limitBytes, Math.min(limitBytes + newBytes, limitAtRateSince(arrived, nowMicros)));
@@ -96,14 +102,14 @@ final class SendWindow {
 
     private long limitAtRateSince(Packet packet, long nowMicros) {
         double bytesPerMicro = (double) (received - packet.receivedBefore) / Math.max(1, nowMicros - packet.sentMicros);
-        return (long) (bytesPerMicro * (roundTripMicros + QUEUEING_MICROS));
+        return (long) (bytesPerMicro * (roundTripMicros + allowedMicros));
     }
 
     /** A gap between receipts counts only in part, or a process that was merely paused would seem to have a slow link. */
     private void noteProgress(boolean queued, long nowMicros) {
-        long gapMicros = Math.min(Math.max(0, nowMicros - progressAtMicros), QUEUEING_MICROS);
+        long gapMicros = Math.min(Math.max(0, nowMicros - progressAtMicros), allowedMicros);
         progressAtMicros = nowMicros;
         queuedForMicros =
-                Math.max(0, Math.min(queuedForMicros + (queued ? gapMicros : -gapMicros), 2 * SLOW_AFTER_MICROS));
+                Math.max(0, Math.min(queuedForMicros + (queued ? gapMicros : -gapMicros), 2 * slowAfterMicros));
     }
 }

@@ -1,6 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,25 +10,22 @@ import java.util.Map;
  * are not flooded with handshakes, and are served as usual until they have found their next gateway.
  */
 final class Closing {
-    private static final long NOTICES_MICROS = Micros.ofSeconds(2);
+    private static final int NOTICES_TICKS = 20;
 
-    /** Enough for a gateway that has just started to copy the shares of a full port. */
-    private static final long MOVE_PATIENCE_MICROS = Micros.ofSeconds(10);
-
-    private static final long COMMIT_PATIENCE_MICROS = Micros.ofSeconds(2);
-
+    private final Silence silence;
     private final long tickMicros;
     private final Map<Long, Long> leavingSinceMicros = new HashMap<>();
     private long elapsedMicros;
     private int noticesPerTick;
 
-    Closing(long tickMicros) {
+    Closing(long tickMicros, Silence silence) {
+        this.silence = silence;
         this.tickMicros = tickMicros;
     }
 
     void tick(List<Connection> connections) {
         if (elapsedMicros == 0) {
-            noticesPerTick = 1 + (int) (connections.size() * tickMicros / NOTICES_MICROS);
+            noticesPerTick = 1 + (int) (connections.size() * tickMicros / silence.microsOf(NOTICES_TICKS));
         }
         elapsedMicros += tickMicros;
         int notices = 0;
@@ -36,7 +33,7 @@ final class Closing {
             Session session = connection.session();
             if (session == null) {
                 connection.dismiss(Reception.DRAINING);
-            } else if (session.isLeaving() || connection.isSilent() || elapsedMicros > MOVE_PATIENCE_MICROS) {
+            } else if (session.isLeaving() || connection.isSilent() || elapsedMicros > silence.moveMicros()) {
                 letGo(connection, session);
             } else if (notices < noticesPerTick && session.giveNotice()) {
                 notices++;
@@ -47,7 +44,7 @@ final class Closing {
     private void letGo(Connection connection, Session session) {
         session.leave();
         long sinceMicros = leavingSinceMicros.computeIfAbsent(connection.number(), unused -> elapsedMicros);
-        if (!session.hasCommitsInFlight() || elapsedMicros - sinceMicros >= COMMIT_PATIENCE_MICROS) {
+        if (!session.hasCommitsInFlight() || elapsedMicros - sinceMicros >= silence.unreachableMicros()) {
             connection.dismiss(Reception.DRAINING);
         }
     }

@@ -4,7 +4,6 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Link;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -158,7 +157,7 @@ final class Connection implements Link.Listener {
         silenceMicros = 0;
         // A shortcut's frames are few and short, and others wait for each of them.
         if (hello.role() != Hello.Role.SHORTCUT) {
-            outlet.paceByReceipts();
+            outlet.paceByReceipts(services.routes().silence());
         }
         gatewaysTold = catalog.gateways();
         outlet.send(new Welcome(
@@ -200,10 +199,8 @@ final class Connection implements Link.Listener {
     void tick(long tickMicros) {
         silenceMicros = (throttle.isResting() ? 0 : silenceMicros) + tickMicros;
         throttle.tick(tickMicros);
-        if (silenceMicros
-                > (session == null
-                        ? Silence.SHIPPED.greetingMicros()
-                        : services.settings().silenceMicros())) {
+        long patienceMicros = services.routes().silence().patienceMicros();
+        if (silenceMicros > (session == null ? patienceMicros : 2 * patienceMicros)) {
             services.counts().sessionsDropped++;
             dismiss(new Problem(Code.TRY_ELSEWHERE, "the session has been silent for too long"));
         } else if (session != null) {
@@ -219,7 +216,7 @@ final class Connection implements Link.Listener {
 
     /** A live process probes far more often. A dead one must not keep others waiting for all of a long lease. */
     boolean isSilent() {
-        return silenceMicros > Silence.SHIPPED.downMicros();
+        return silenceMicros > services.routes().silence().downMicros();
     }
 
     private void tellOfGateways() {

@@ -3,7 +3,6 @@ package dev.hawser.server.gateway.sessions;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
@@ -35,7 +34,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
 public final class Lane {
-    private static final long TICK_MICROS = Micros.ofMillis(50);
     private static final int SPARE_WRITERS = 64;
     private static final int MAX_REQUESTS = 32_768;
     private static final int MAX_REQUESTS_PER_SESSION = 16_384;
@@ -47,7 +45,8 @@ public final class Lane {
     private final Map<Long, Connection> connections = new LinkedHashMap<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final AtomicLong sessionNumbers;
-    private final Closing closing = new Closing(TICK_MICROS);
+    private final long tickMicros;
+    private final Closing closing;
 
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
     public record Shared(
@@ -68,6 +67,8 @@ public final class Lane {
     public Lane(int number, Loop loop, Shared shared) {
         this.loop = loop;
         this.paths = shared.paths;
+        this.tickMicros = paths.silence().tickMicros() / 2;
+        this.closing = new Closing(tickMicros, paths.silence());
         this.sessionNumbers = shared.sessionNumbers;
         this.courier = new Courier(shared.paths, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
@@ -86,7 +87,7 @@ public final class Lane {
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new Origins(loop),
-                new Referrals(loop, shared.settings.affinity(), shared.catalog, shared.loads),
+                new Referrals(loop, shared.catalog, shared.loads, paths.silence()),
                 new SpareWriters(SPARE_WRITERS),
                 counts);
     }
@@ -102,8 +103,8 @@ public final class Lane {
             services.commits().leaderChanged(group);
             services.resolver().leaderChanged(group);
         });
-        loop.every(TICK_MICROS, this::tick);
-        loop.every(Referrals.REVIEW_MICROS, services.referrals()::review);
+        loop.every(tickMicros, this::tick);
+        loop.every(paths.silence().microsOf(Referrals.REVIEW_TICKS), services.referrals()::review);
     }
 
     public Link.Listener accept(Link link) {
@@ -165,7 +166,7 @@ public final class Lane {
         services.origins().tick();
         boolean inTouch = services.routes().hub().isInTouch();
         for (Connection connection : List.copyOf(connections.values())) {
-            connection.tick(TICK_MICROS);
+            connection.tick(tickMicros);
             Session session = connection.session();
             if (!inTouch && session != null && !session.isOperators()) {
                 connection.dismiss(Reception.CUT_OFF);

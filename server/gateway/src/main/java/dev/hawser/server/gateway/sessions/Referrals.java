@@ -1,11 +1,10 @@
 package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.gateway.affinity.AffinitySettings;
 import dev.hawser.server.gateway.affinity.Footprint;
 import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.affinity.Ring;
@@ -27,20 +26,20 @@ import org.jspecify.annotations.Nullable;
  * served as usual meanwhile.
  */
 final class Referrals {
-    static final long REVIEW_MICROS = Micros.ofMillis(500);
+    static final int REVIEW_TICKS = 5;
 
-    /** A process looks for its next gateway for 10 s. */
-    private static final long ANSWER_PATIENCE_MICROS = Micros.ofSeconds(12);
+    /** How long a process is left alone after it has declined a referral. */
+    private static final int REST_TICKS = 150;
 
+    private final Silence silence;
     private final Loop loop;
-    private final AffinitySettings settings;
     private final Catalog catalog;
     private final Loads loads;
     private final Set<OfSession> sessions = new LinkedHashSet<>();
 
-    Referrals(Loop loop, AffinitySettings settings, Catalog catalog, Loads loads) {
+    Referrals(Loop loop, Catalog catalog, Loads loads, Silence silence) {
+        this.silence = silence;
         this.loop = loop;
-        this.settings = settings;
         this.catalog = catalog;
         this.loads = loads;
     }
@@ -60,7 +59,8 @@ final class Referrals {
         Map<Set<String>, Ring> rings = new HashMap<>();
         List<OfSession> movable = new ArrayList<>();
         for (OfSession session : List.copyOf(sessions)) {
-            if (session.move != null && now - session.referredAtMicros > ANSWER_PATIENCE_MICROS) {
+            if (session.move != null
+                    && now - session.referredAtMicros > silence.moveMicros() + silence.unreachableMicros()) {
                 session.onStay();
             } else if (session.move == null && !session.usable.isEmpty()) {
                 session.locate();
@@ -138,7 +138,7 @@ final class Referrals {
                 // Locating sorts all the shares, so it is left to the next review.
                 shareCount = -1;
                 // More opens may follow, as when a process opens its shares one by one.
-                restsUntilMicros = Math.max(restsUntilMicros, loop.nowMicros() + 2 * REVIEW_MICROS);
+                restsUntilMicros = Math.max(restsUntilMicros, loop.nowMicros() + 2 * silence.microsOf(REVIEW_TICKS));
             }
         }
 
@@ -146,7 +146,7 @@ final class Referrals {
             if (move != null) {
                 loads.cancel(move);
                 move = null;
-                restsUntilMicros = loop.nowMicros() + settings.restMicros();
+                restsUntilMicros = loop.nowMicros() + silence.microsOf(REST_TICKS);
                 releaseOpens();
                 onSharesChanged();
             }

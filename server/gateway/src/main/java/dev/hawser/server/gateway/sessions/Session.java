@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -138,7 +137,8 @@ final class Session implements Caller {
     void pulseIfProbesAreHeldUp(boolean justHeard) {
         if (justHeard
                 && !shortcut
-                && services.routes().loop().nowMicros() - pulsedAtMicros > Silence.SHIPPED.lateProbeMicros()) {
+                && services.routes().loop().nowMicros() - pulsedAtMicros
+                        > services.routes().silence().lateProbeMicros()) {
             pulse(0);
         }
     }

@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.turns;
 
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.kernel.wire.ToProcess.TurnGranted;
@@ -27,10 +26,6 @@ import org.jspecify.annotations.Nullable;
  * order, and the lease of a turn in one group. The lane keeps the lease only of a turn in several.
  */
 final class Turn {
-    private static final long REPEAT_MICROS = Micros.ofMillis(300);
-
-    /** How long after its patience a turn still waits for a leader's word that may be on its way. */
-    private static final long LAST_READY_MICROS = Micros.ofMillis(250);
 
     final TurnTaker taker;
     final TxId id;
@@ -108,6 +103,11 @@ final class Turn {
         }
         askedAtMicros = routes.loop().nowMicros();
         requests.forEach(routes::send);
+    }
+
+    /** Returns how long after its patience a turn still waits for a leader's word that may be on its way. */
+    private long lastReadyMicros() {
+        return routes.silence().tickMicros() * 5 / 2;
     }
 
     private void encodeRequest(int group) {
@@ -222,10 +222,10 @@ final class Turn {
     void tick(long nowMicros) {
         if (!granted && isHopeless(nowMicros)) {
             forfeit();
-        } else if (!notReady.isEmpty() && nowMicros >= terms.waitsUntilMicros + LAST_READY_MICROS) {
+        } else if (!notReady.isEmpty() && nowMicros >= terms.waitsUntilMicros + lastReadyMicros()) {
             // One leader has passed it over, and another may be holding keys for it.
             leave();
-        } else if (nowMicros - askedAtMicros >= REPEAT_MICROS) {
+        } else if (nowMicros - askedAtMicros >= routes.silence().resendMicros()) {
             repeat(nowMicros);
         }
     }

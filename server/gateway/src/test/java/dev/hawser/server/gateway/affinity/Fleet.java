@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.affinity;
 
+import dev.hawser.kernel.runtime.Silence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -59,7 +60,7 @@ final class Fleet {
     Fleet(int gatewayCount, int shareCount) {
         this.shareCount = shareCount;
         for (int server = 0; server < gatewayCount; server++) {
-            gateways.add(new Loads(server, AffinitySettings.DEFAULT, () -> 1_000 * nowMillis));
+            gateways.add(new Loads(server, AffinitySettings.DEFAULT, () -> 1_000 * nowMillis, Silence.SHIPPED));
             copied.add(new HashSet<>());
         }
         addresses = IntStream.range(0, gatewayCount).mapToObj(String::valueOf).collect(Collectors.toSet());

@@ -48,6 +48,9 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.lingerMicros(),
                         store.hotGapMicros(),
                         store.maxLagMicros(),
+                        store.headroomFactor(),
+                        store.slowTurnFactor(),
+                        store.restFactor(),
                         feedTailBytes(store.feedTailBytes()),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))

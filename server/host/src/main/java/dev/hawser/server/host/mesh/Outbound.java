@@ -1,6 +1,5 @@
 package dev.hawser.server.host.mesh;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Failures;
@@ -31,9 +30,6 @@ final class Outbound {
     private static final int IDLE_SECONDS = Inbound.IDLE_SECONDS / 2;
 
     private static final Silence SILENCE = Silence.SHIPPED;
-
-    private static final long RETRY_MICROS = Micros.ofMillis(100);
-    private static final long RETRY_AFTER_REFUSAL_MICROS = Micros.ofSeconds(1);
 
     private final NettyMesh mesh;
     private final Sender sender;
@@ -94,7 +90,7 @@ final class Outbound {
         mesh.counters().failedConnections().increment();
         mesh.addressBook().failedToReach(server, reason, refused, loop.nowMicros());
         resting = true;
-        loop.schedule(refused ? RETRY_AFTER_REFUSAL_MICROS : RETRY_MICROS, () -> {
+        loop.schedule(refused ? SILENCE.redialMicros() : SILENCE.tickMicros(), () -> {
             resting = false;
             connectIfNeeded();
         });
@@ -144,7 +140,7 @@ final class Outbound {
                 return;
             }
             silenceMicros += SILENCE.tickMicros();
-            if (silenceMicros < (answer == null ? SILENCE.greetingMicros() : SILENCE.redialMicros())) {
+            if (silenceMicros < (answer == null ? SILENCE.patienceMicros() : SILENCE.redialMicros())) {
                 expectAnswer();
             } else {
                 fail("it does not answer", false);

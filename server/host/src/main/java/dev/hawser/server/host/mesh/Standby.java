@@ -1,7 +1,7 @@
 package dev.hawser.server.host.mesh;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.Mailbox;
 import java.nio.ByteBuffer;
@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * has killed, before a commit is lost in one.
  */
 final class Standby {
-    private static final long PERIOD_MICROS = Micros.ofSeconds(1);
     private static final int ENTRY_BYTES = 2 * Integer.BYTES;
 
     private record Log(NettyLoop loop, Sender sender) {}
@@ -33,7 +32,7 @@ final class Standby {
     }
 
     void start(NettyLoop firstLoop) {
-        firstLoop.execute(() -> firstLoop.every(PERIOD_MICROS, this::tellOfMailboxes));
+        firstLoop.execute(() -> firstLoop.every(Silence.SHIPPED.redialMicros(), this::tellOfMailboxes));
     }
 
     void serveLog(NettyLoop loop, Sender sender) {

@@ -1,7 +1,6 @@
 package dev.hawser.server.store.feed;
 
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copies {
     private static final int MAX_OPEN = 256;
-    private static final long LAPSE_MICROS = Micros.ofSeconds(10);
+    private static final int LAPSE_TICKS = 100;
     private static final int MAX_CHUNK_BYTES = 128 << 10;
     private static final int BUSY_BYTES_PER_MICRO = 32;
 
@@ -74,7 +73,9 @@ public final class Copies {
     public void tick() {
         busy = fedBytes >= BUSY_FEED_BYTES;
         fedBytes = 0;
-        open.values().removeIf(copy -> context.nowMicros() - copy.askedAtMicros > LAPSE_MICROS);
+        open.values()
+                .removeIf(copy -> context.nowMicros() - copy.askedAtMicros
+                        > context.paths().silence().microsOf(LAPSE_TICKS));
     }
 
     public void stop() {

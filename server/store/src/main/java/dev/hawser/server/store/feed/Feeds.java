@@ -1,6 +1,5 @@
 package dev.hawser.server.store.feed;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.ToGroup;
@@ -18,8 +17,6 @@ import java.util.function.Supplier;
 public final class Feeds {
     /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
     private static final int WINDOW_BYTES = 1 << 20;
-
-    private static final long LAPSE_MICROS = Micros.ofSeconds(2);
 
     private final GroupContext context;
     private final GroupState state;
@@ -58,7 +55,10 @@ public final class Feeds {
     }
 
     public void dropLapsed() {
-        followers.values().removeIf(follower -> context.nowMicros() - follower.heardAtMicros > LAPSE_MICROS);
+        followers
+                .values()
+                .removeIf(follower -> context.nowMicros() - follower.heardAtMicros
+                        > context.paths().silence().unreachableMicros());
     }
 
     private void send(Follower follower, ClosedTimes pledged) {

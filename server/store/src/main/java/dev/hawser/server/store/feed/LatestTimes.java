@@ -1,6 +1,5 @@
 package dev.hawser.server.store.feed;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
@@ -16,7 +15,6 @@ import java.util.Deque;
  */
 public final class LatestTimes {
     private static final int MAX_WAITING = 4096;
-    private static final long NOTICEABLE_WAIT_MICROS = Micros.ofMillis(50);
 
     private record Question(int server, long round, long highestProposal) {}
 
@@ -40,7 +38,7 @@ public final class LatestTimes {
         if (waiting.size() < MAX_WAITING) {
             waiting.add(new Question(server, round, highestProposal));
         }
-        if (state.last() - state.closed().lowest() > NOTICEABLE_WAIT_MICROS) {
+        if (state.last() - state.closed().lowest() > context.paths().silence().tickMicros() / 2) {
             context.sendToHub(server, new ToHub.Reached(context.group(), round));
         }
     }

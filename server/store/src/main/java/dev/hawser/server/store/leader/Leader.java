@@ -2,8 +2,6 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.meters.Trace;
@@ -35,8 +33,8 @@ import java.util.Set;
 
 /** One term of leading a group: it hands each message to the part whose job it is, and keeps those parts' time. */
 public final class Leader {
-    private static final long IDLE_TICK_MICROS = Micros.ofSeconds(1);
-    private static final long HOT_HALF_LIFE_MICROS = Micros.ofSeconds(5);
+    private static final int IDLE_TICKS = 10;
+    private static final int HOT_HALF_LIFE_TICKS = 50;
 
     /** What four lanes pursue at most. It is a small part of a batch, and of the queue for the log. */
     private static final int MAX_FENCING = 4_096;
@@ -70,12 +68,16 @@ public final class Leader {
         this.state = state;
         this.term = term;
         margins = new Margins(
-                context::nowMicros, context.clock(), context.settings().maxLagMicros());
+                context::nowMicros,
+                context.clock(),
+                context.settings().maxLagMicros(),
+                context.settings().headroomFactor());
         stamps = new Stamps(state);
         batcher = new Batcher(context, replica, stamps, margins);
         var voter = new Voter(context.group(), state);
         exchange = new VoteExchange(context, state, voter, batcher, margins);
-        turns = new Turns(state, new TurnsHost());
+        turns = new Turns(
+                state, new TurnsHost(), context.settings(), context.paths().silence());
         hotKeys = new HotKeys(context.settings().hotGapMicros());
         admission = new Admission(context, state, voter, batcher, turns, exchange, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
@@ -86,9 +88,9 @@ public final class Leader {
 
     public void start() {
         Loop loop = context.loop();
-        onStop.add(loop.every(Silence.SHIPPED.tickMicros(), this::keepHouse)::cancel);
+        onStop.add(loop.every(context.paths().silence().tickMicros(), this::keepHouse)::cancel);
         onStop.add(loop.every(exchange.chasePeriodMicros(), exchange::chase)::cancel);
-        onStop.add(loop.every(HOT_HALF_LIFE_MICROS, hotObjects::halve)::cancel);
+        onStop.add(loop.every(context.paths().silence().microsOf(HOT_HALF_LIFE_TICKS), hotObjects::halve)::cancel);
         onStop.add(context.paths().onNewLeader(loop, group -> {
             if (!stopped) {
                 exchange.onNewLeaderOf(group);
@@ -160,7 +162,7 @@ public final class Leader {
         latestTimes.onApplied();
         recheck();
         // Forgetting a little with every few batches avoids one long stall.
-        if (context.nowMicros() - forgotAtMicros >= Silence.SHIPPED.tickMicros() && batcher.isBusy()) {
+        if (context.nowMicros() - forgotAtMicros >= context.paths().silence().tickMicros() && batcher.isBusy()) {
             forget();
         }
     }
@@ -239,7 +241,7 @@ public final class Leader {
         feeds.dropLapsed();
         copies.tick();
         recheck();
-        if (context.nowMicros() - forgotAtMicros >= IDLE_TICK_MICROS) {
+        if (context.nowMicros() - forgotAtMicros >= context.paths().silence().microsOf(IDLE_TICKS)) {
             forget();
         }
     }

@@ -22,9 +22,6 @@ final class Margins {
 
     private static final double SMOOTHING = 1.0 / 16;
 
-    /** The mean wait for votes shows how long other groups take to log something. Most take less than this many. */
-    private static final double VOTE_WAITS = 1.3;
-
     /** A group that awaits votes for less than this part of the time seldom holds anybody back. */
     private static final double BUSY_PART = 0.2;
 
@@ -34,6 +31,7 @@ final class Margins {
     /** The mean wait for a view at which the lag settles. */
     private static final long TOLERATED_WAIT_MICROS = 150;
 
+    private final double headroomFactor;
     private final LongSupplier nowMicros;
     private final long maxLagMicros;
     private final ClusterClock clock;
@@ -44,7 +42,8 @@ final class Margins {
     private long hotAtMicros;
     private long lagMicros;
 
-    Margins(LongSupplier nowMicros, ClusterClock clock, long maxLagMicros) {
+    Margins(LongSupplier nowMicros, ClusterClock clock, long maxLagMicros, double headroomFactor) {
+        this.headroomFactor = headroomFactor;
         this.maxLagMicros = maxLagMicros;
         this.nowMicros = nowMicros;
         this.clock = clock;
@@ -60,12 +59,12 @@ final class Margins {
     /** Returns the proposal for the attempts that such a batch prepares. */
     long proposal() {
         boolean busy = voteWaitMicros > BUSY_PART * votesGapMicros && isRecent(votesInAtMicros);
-        return clock.now() + (busy ? (long) (VOTE_WAITS * voteWaitMicros) : 0);
+        return clock.now() + (busy ? (long) (headroomFactor * voteWaitMicros) : 0);
     }
 
     /** Returns how far ahead of its leader's clock a proposal can lie. */
     long maxHeadroomMicros() {
-        return (long) (VOTE_WAITS * SLOWEST_MICROS);
+        return (long) (headroomFactor * SLOWEST_MICROS);
     }
 
     /** Notes how long a batch took from being proposed to being applied. */

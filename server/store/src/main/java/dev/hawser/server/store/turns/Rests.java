@@ -3,6 +3,7 @@ package dev.hawser.server.store.turns;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.server.store.GroupReport.SlowHolder;
+import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.claims.ClaimTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,19 +25,18 @@ import org.jspecify.annotations.Nullable;
  * that it asked for. That cannot be understated, since a turn ends with its lease.
  */
 final class Rests {
-    /** A ticket is slow beside another if its lease is over so many times as long. */
-    private static final int SLOW_FACTOR = 3;
 
-    /** A rest is so many times as long as its turn, so that the quick keep over half their rate after the slow turn's commit is paid for too. */
-    private static final int REST_FACTOR = 2;
-
+    private final long lapseMicros;
+    private final StoreSettings settings;
     private final Queues queues;
     private final ToLongFunction<List<Claim>> latestWrite;
     private final List<Rest> running = new ArrayList<>();
     private final ClaimTable<Rest> restingKeys = new ClaimTable<>(Comparator.comparingLong(rest -> rest.number));
     private long restsBegun;
 
-    Rests(Queues queues, ToLongFunction<List<Claim>> latestWrite) {
+    Rests(Queues queues, ToLongFunction<List<Claim>> latestWrite, StoreSettings settings, long lapseMicros) {
+        this.lapseMicros = lapseMicros;
+        this.settings = settings;
         this.queues = queues;
         this.latestWrite = latestWrite;
     }
@@ -103,7 +103,7 @@ final class Rests {
 
     /** A long rest must not shut slow writers out of keys that the quick ones have stopped writing. */
     private boolean isInUse(Rest rest, long nowMicros) {
-        if (nowMicros - rest.seenAtMicros < Turns.LAPSE_MICROS) {
+        if (nowMicros - rest.seenAtMicros < lapseMicros) {
             return true;
         }
         long before = rest.seenWrite;
@@ -138,11 +138,12 @@ final class Rests {
         var cause = new SlowHolder(
                 first.share(), first.span().from(), holder.request.label(), holder.lane.server(), heldMicros);
         long quickLeaseMicros = quick.stream().mapToLong(Rests::leaseOf).min().orElseThrow();
-        return new Rest(restsBegun, cause, List.copyOf(wanted), quickLeaseMicros, nowMicros);
+        long endsAtMicros = nowMicros + settings.restFactor() * heldMicros;
+        return new Rest(restsBegun, cause, List.copyOf(wanted), quickLeaseMicros, nowMicros, endsAtMicros);
     }
 
-    private static boolean isSlow(Ticket ticket, long otherLeaseMicros) {
-        return leaseOf(ticket) > SLOW_FACTOR * otherLeaseMicros;
+    private boolean isSlow(Ticket ticket, long otherLeaseMicros) {
+        return leaseOf(ticket) > settings.slowTurnFactor() * otherLeaseMicros;
     }
 
     /** A process that asked for no lease at all must not make everybody else look slow. */
@@ -161,12 +162,18 @@ final class Rests {
         private long seenWrite;
         private long seenAtMicros;
 
-        private Rest(long number, SlowHolder cause, List<Claim> claims, long quickLeaseMicros, long nowMicros) {
+        private Rest(
+                long number,
+                SlowHolder cause,
+                List<Claim> claims,
+                long quickLeaseMicros,
+                long nowMicros,
+                long endsAtMicros) {
             this.number = number;
             this.cause = cause;
             this.claims = claims;
             this.quickLeaseMicros = quickLeaseMicros;
-            endsAtMicros = nowMicros + REST_FACTOR * cause.heldMicros();
+            this.endsAtMicros = endsAtMicros;
             seenAtMicros = nowMicros;
         }
     }

@@ -4,12 +4,13 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.GroupReport.SlowHolder;
+import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.Obstacle;
@@ -39,7 +40,7 @@ public final class Turns {
     private static final int MAX_TICKETS = 50_000;
 
     /** Whoever has shown no interest in a key for so long is taken to have gone. */
-    static final long LAPSE_MICROS = Micros.ofSeconds(1);
+    private static final int LAPSE_TICKS = 10;
 
     /** What turns need of their leader. */
     public interface Host {
@@ -62,18 +63,20 @@ public final class Turns {
 
     private final GroupState state;
     private final Host host;
+    private final long lapseMicros;
     private final Map<TxId, Ticket> tickets = new LinkedHashMap<>();
     private final Leases leases = new Leases();
     private final Queues queues;
     private final Threats threats;
     private final Rests rests;
 
-    public Turns(GroupState state, Host host) {
+    public Turns(GroupState state, Host host, StoreSettings settings, Silence silence) {
         this.state = state;
         this.host = host;
+        lapseMicros = silence.microsOf(LAPSE_TICKS);
         queues = new Queues(id -> Objects.requireNonNull(tickets.get(id)));
         threats = new Threats(queues, host::admitted);
-        rests = new Rests(queues, claims -> latestWrite(claims, Claim.Mode.WRITE));
+        rests = new Rests(queues, claims -> latestWrite(claims, Claim.Mode.WRITE), settings, lapseMicros);
     }
 
     /** Takes a request, or the repeat of one, and tells whether it is new. */
@@ -128,7 +131,7 @@ public final class Turns {
     public void dropLapsed() {
         long now = host.nowMicros();
         List<TxId> lapsed = tickets.values().stream()
-                .filter(ticket -> now - ticket.renewedAtMicros > LAPSE_MICROS)
+                .filter(ticket -> now - ticket.renewedAtMicros > lapseMicros)
                 .map(ticket -> ticket.request.id())
                 .toList();
         lapsed.forEach(id -> leave(id, Integer.MAX_VALUE));

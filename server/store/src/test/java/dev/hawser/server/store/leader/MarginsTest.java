@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.store.StoreSettings;
 import org.junit.jupiter.api.Test;
 
 class MarginsTest {
@@ -13,7 +14,8 @@ class MarginsTest {
 
     private long now;
     private final ClusterClock clock = new ClusterClock(() -> now);
-    private final Margins margins = new Margins(() -> now, clock, MAX_LAG_MICROS);
+    private final Margins margins =
+            new Margins(() -> now, clock, MAX_LAG_MICROS, StoreSettings.DEFAULT.headroomFactor());
 
     @Test
     void anOccasionalCommitOnSeveralGroupsWaitsForNoHeadroom() {

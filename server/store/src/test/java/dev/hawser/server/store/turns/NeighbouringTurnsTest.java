@@ -7,8 +7,10 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.Comparator;
@@ -42,7 +44,7 @@ class NeighbouringTurnsTest {
     private int served;
     private long longestWaitMicros;
 
-    private final Turns turns = new Turns(group.state(), new Turns.Host() {
+    private final Turns.Host host = new Turns.Host() {
         @Override
         public long nowMicros() {
             return now;
@@ -58,7 +60,8 @@ class NeighbouringTurnsTest {
             checkOrder(Objects.requireNonNull(unfinished.get(request.id())));
             holders.add(new Holder(request.id(), now + Micros.ofMillis(random.nextInt(10) == 0 ? 60 : 15)));
         }
-    });
+    };
+    private final Turns turns = new Turns(group.state(), host, StoreSettings.DEFAULT, Silence.SHIPPED);
 
     @Test
     void aSlowTurnHoldsUpItsNeighboursButNotTheWholeSchedule() {

@@ -8,9 +8,11 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.QueueForTurn.Scope;
+import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ class TurnsTest {
     private final List<Command.Validate> admitted = new ArrayList<>();
     private final List<TxId> next = new ArrayList<>();
     private long now;
-    private final Turns turns = new Turns(group.state(), new Turns.Host() {
+    private final Turns.Host host = new Turns.Host() {
         @Override
         public long nowMicros() {
             return now;
@@ -48,7 +50,8 @@ class TurnsTest {
         public void onNext(Mailbox lane, TxId id) {
             next.add(id);
         }
-    });
+    };
+    private final Turns turns = new Turns(group.state(), host, StoreSettings.DEFAULT, Silence.SHIPPED);
 
     @Test
     void turnsComeOldestFirstAndOnlyOnceThePreviousAttemptIsApplied() {
