@@ -142,7 +142,7 @@ final class Batcher {
     /** Logs the command once the stamps reach the time. Logging a commit before its time would drag them forward. */
     void logAt(long time, @Nullable Command command, Callback callback) {
         // This keeps the wait short however far behind this clock is, and yet lets no proposal pull the clock along.
-        context.clock().witness(time - margins.maxHeadroomMicros());
+        context.clock().witness(time - Margins.MAX_HEADROOM_MICROS);
         early.add(new Early(time, new Item(command, callback)));
         plan();
     }

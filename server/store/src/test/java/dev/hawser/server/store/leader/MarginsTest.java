@@ -40,7 +40,17 @@ class MarginsTest {
             margins.onVotesIn(Micros.ofSeconds(1));
         }
 
-        assertThat(margins.proposal() - clock.now()).isLessThanOrEqualTo(margins.maxHeadroomMicros());
+        assertThat(margins.proposal() - clock.now()).isLessThanOrEqualTo(Margins.MAX_HEADROOM_MICROS);
+    }
+
+    @Test
+    void noFactorTakesAProposalFurtherAheadThanOtherLeadersExpect() {
+        var eager = new Margins(() -> now, clock, MAX_LAG_MICROS, 1_000);
+        for (int attempt = 0; attempt < 500; attempt++) {
+            eager.onVotesIn(ROUND_MICROS);
+        }
+
+        assertThat(eager.proposal() - clock.now()).isEqualTo(Margins.MAX_HEADROOM_MICROS);
     }
 
     @Test
