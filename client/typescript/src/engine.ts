@@ -124,8 +124,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
     else this.onMessage(answer);
   }
 
-  onErrandLost(id: TransactionId): void {
-    this.calls.onErrandLost(id);
+  onShortcutLost(id: TransactionId): void {
+    this.calls.onShortcutLost(id);
   }
 
   onSessionLost(): void {

@@ -12,7 +12,7 @@ export const TICK_MS = 250;
 const IDLE_TICKS_PER_PROBE = 8;
 const WELCOME_PATIENCE_TICKS = 12;
 const IDLE_PATIENCE_TICKS = 6;
-/** The main session is at hand, so an errand does not wait long for a gateway that has fallen silent. */
+/** The main session is at hand, so a transaction does not wait long for a gateway that has fallen silent. */
 const BUSY_PATIENCE_TICKS = 2;
 /** What may be held of an incomplete frame, and of entries that the view has not reached. */
 const MAX_HELD_BYTES = 8 << 20;
@@ -42,14 +42,15 @@ export interface Surroundings {
 
 /**
  * A second session, with the gateway on a leader's server, for the process's shares in a hot share's group. It gets only the frames that
- * its own turns and commits wait for, so it is silent while it has no *errand*: a turn or an attempt that was sent this way and is not over.
+ * its own turns and commits wait for, so it is silent while it carries no transaction. It carries one from the request for its turn
+ * until that turn or its attempt is over.
  *
  * A turn needs a view of all the open shares, and the others come from the main session. So that nobody waits for those, the process
  * fetches an excerpt of them before it asks for the turn, and again when it hears that its turn is next. The leader stamps its commits
  * far enough in the past for that excerpt to do. If it does not, the grant waits for a frame, and the leader is told.
  */
 export class Shortcut {
-  readonly errands = new Set<TransactionId>();
+  readonly carried = new Set<TransactionId>();
   /** Whether the gateway has the shares and hears their leader, so that a turn would not wait for it. */
   isReady = false;
 
@@ -80,7 +81,7 @@ export class Shortcut {
   }
 
   ask(request: AskTurn): void {
-    this.errands.add(request.id);
+    this.carried.add(request.id);
     this.#awaitingExcerpt.set(request.id, request);
     if (!this.#fetchOtherShares()) this.onExcerpt();
   }
@@ -121,7 +122,7 @@ export class Shortcut {
     }
     const token = this.around.tokens.current;
     if (token !== this.#token) this.send({ kind: 'renew', token: (this.#token = token) });
-    if (!this.isReady || this.errands.size > 0 || this.#ticksSinceProbe >= IDLE_TICKS_PER_PROBE) this.#probe();
+    if (!this.isReady || this.carried.size > 0 || this.#ticksSinceProbe >= IDLE_TICKS_PER_PROBE) this.#probe();
   }
 
   close(): void {
@@ -132,7 +133,7 @@ export class Shortcut {
   get #patienceTicks(): number {
     const distanceTicks = Math.floor((2 * this.around.connection.probes.leastRoundTripMs) / TICK_MS);
     if (!this.#session.isWelcomed) return WELCOME_PATIENCE_TICKS + distanceTicks;
-    return (this.errands.size > 0 ? BUSY_PATIENCE_TICKS : IDLE_PATIENCE_TICKS) + distanceTicks;
+    return (this.carried.size > 0 ? BUSY_PATIENCE_TICKS : IDLE_PATIENCE_TICKS) + distanceTicks;
   }
 
   #hello(): Uint8Array {
@@ -206,7 +207,7 @@ export class Shortcut {
     this.#isProbeOut = false;
     this.around.connection.onAnsweredElsewhere();
     this.isReady = unavailable.length === 0;
-    if ((!this.isReady && this.errands.size > 0) || this.#holdsTooMuch) this.around.onFailed(this);
+    if ((!this.isReady && this.carried.size > 0) || this.#holdsTooMuch) this.around.onFailed(this);
   }
 
   #collect({ share, content, data }: Incoming<'framePart'>): void {
@@ -237,6 +238,6 @@ export class Shortcut {
     intake.onRuns(runs);
     if (view > intake.received) connection.send({ kind: 'hurry', time: view });
     // Nobody waits for this process now, so there is time to spare the main session the same entries.
-    else if (this.errands.size === 0) intake.tellMainSession();
+    else if (this.carried.size === 0) intake.tellMainSession();
   }
 }

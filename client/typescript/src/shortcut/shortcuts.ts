@@ -33,7 +33,7 @@ export function defaultShortcutPolicy(): ShortcutPolicy {
 export interface ShortcutListener {
   onShortcutAnswer(answer: ShortcutAnswer): void;
   /** A transaction's turn or attempt has been lost with a shortcut, and the main session must take it over. */
-  onErrandLost(id: TransactionId): void;
+  onShortcutLost(id: TransactionId): void;
 }
 
 /**
@@ -87,7 +87,7 @@ export class Shortcuts implements Surroundings {
 
   /** Asks for a turn, by the shortcut of the key that it is mainly about if that is ready, and else by the main session. */
   ask(request: AskTurn, key: ShareKey | undefined): void {
-    this.endErrand(request.id);
+    this.stopCarrying(request.id);
     const shortcut = key && this.#byGateway.get(this.hotKeys.gatewayOf(key) ?? '');
     const hasAllClaimed = request.claims.every(({ share }) => shortcut?.shares.includes(share));
     if (shortcut?.isReady && hasAllClaimed && this.intake.takesEntriesAhead) shortcut.ask(request);
@@ -97,7 +97,7 @@ export class Shortcuts implements Surroundings {
   /** Sends a message about a transaction the way that its turn was asked for. */
   send(id: TransactionId, message: ToGateway | Uint8Array): void {
     for (const shortcut of this.#byGateway.values()) {
-      if (!shortcut.errands.has(id)) continue;
+      if (!shortcut.carried.has(id)) continue;
       shortcut.dropWaitsOf(id);
       return shortcut.send(message);
     }
@@ -105,9 +105,9 @@ export class Shortcuts implements Surroundings {
   }
 
   /** Has whatever follows about the transaction go by the main session. */
-  endErrand(id: TransactionId): void {
+  stopCarrying(id: TransactionId): void {
     for (const shortcut of this.#byGateway.values()) {
-      shortcut.errands.delete(id);
+      shortcut.carried.delete(id);
       shortcut.dropWaitsOf(id);
     }
   }
@@ -157,7 +157,7 @@ export class Shortcuts implements Surroundings {
     if (this.#byGateway.get(shortcut.gateway) !== shortcut) return;
     this.#byGateway.delete(shortcut.gateway);
     shortcut.close();
-    for (const id of shortcut.errands) this.listener.onErrandLost(id);
+    for (const id of shortcut.carried) this.listener.onShortcutLost(id);
   }
 
   #tick(): void {
@@ -167,7 +167,7 @@ export class Shortcuts implements Surroundings {
     }
     for (const shortcut of this.#byGateway.values()) {
       const suits = String(shortcut.shares) === String(this.#sharesFor(shortcut.gateway));
-      if (suits || shortcut.errands.size > 0) shortcut.tick();
+      if (suits || shortcut.carried.size > 0) shortcut.tick();
       else this.#close(shortcut);
     }
     for (const gateway of new Set(this.hotKeys.all.map((hint) => hint.gateway))) this.#dialIfMissing(gateway);

@@ -148,7 +148,7 @@ export class Calls {
     this.#byId.get(refusal.id)?.onRefusedByShortcut(refusal);
   }
 
-  onErrandLost(id: TransactionId): void {
+  onShortcutLost(id: TransactionId): void {
     this.#byId.get(id)?.resume();
   }
 

@@ -55,7 +55,7 @@ export class Delivery {
 
   /** The first copy may have gone by a shortcut. Later ones go by the main session. */
   resend(): void {
-    this.calls.shortcuts.endErrand(this.attempt.id);
+    this.calls.shortcuts.stopCarrying(this.attempt.id);
     this.#send();
   }
 
@@ -65,7 +65,7 @@ export class Delivery {
 
   onAnswer(answer: Answer): void {
     if (this.answer || !this.attempts.onAnswer(answer.kind, answer.number)) return;
-    this.calls.shortcuts.endErrand(answer.id);
+    this.calls.shortcuts.stopCarrying(answer.id);
     if (this.attempts.isOutcomeUnknown) this.#isDueAgain = true;
     else this.answer = answer;
   }

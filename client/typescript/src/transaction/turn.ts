@@ -117,7 +117,7 @@ export class Turn {
   end(): void {
     const { id, calls } = this;
     if (this.state === 'asked' || this.state === 'held') calls.shortcuts.send(id, { kind: 'endTurn', id });
-    calls.shortcuts.endErrand(id);
+    calls.shortcuts.stopCarrying(id);
     this.state = 'none';
     this.rank = 0n;
   }

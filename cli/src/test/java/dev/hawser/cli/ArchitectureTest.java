@@ -163,9 +163,9 @@ class ArchitectureTest {
                 .check(HAWSER);
     }
 
-    /** Origins only asks whether a record is in its tables, and never iterates over them, so no answer depends on a hash. */
+    /** ReadRecords only asks whether a record is in its tables, and never iterates over them, so no answer depends on a hash. */
     private static boolean isLookUpByIdentity(JavaAccess<?> access) {
-        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.Origins")
+        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.ReadRecords")
                 && access.getName().equals("identityHashCode");
     }
 

@@ -184,8 +184,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
-    public void onErrandLost(TxId id) {
-        calls.onErrandLost(id);
+    public void onShortcutLost(TxId id) {
+        calls.onShortcutLost(id);
     }
 
     @Override

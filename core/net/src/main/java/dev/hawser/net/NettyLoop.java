@@ -37,7 +37,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public NettyLoop(String threadName, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
         ThreadFactory threads = body -> new LoopThread(this, body, threadName);
-        this.eventLoop = Sockets.HAS_IO_HANDLERS ? TurnTakingEventLoop.create(threads, onFailure) : plainLoop(threads);
+        this.eventLoop = Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure) : plainLoop(threads);
     }
 
     @SuppressWarnings("deprecation") // Netty 4.1 has no other way.

@@ -26,7 +26,7 @@ public final class Connection {
     private final Health health;
     private final RouteChooser.Memory moves = new RouteChooser.Memory();
     private final Alarm redial;
-    private final Troubles troubles;
+    private final SessionFailures failures;
 
     private @Nullable Timer ticker;
     private @Nullable Session session;
@@ -43,7 +43,7 @@ public final class Connection {
         health = new Health(loop, tuning, probes, listener::onState);
         tokens = new Tokens(settings.token(), settings.executor(), loop);
         redial = new Alarm(loop, this::dial);
-        troubles = new Troubles(settings.addresses());
+        failures = new SessionFailures(settings.addresses());
     }
 
     public void start() {
@@ -58,12 +58,12 @@ public final class Connection {
 
     /** Returns why the last session ended, or could not be had. Any thread may call it. */
     public Problem trouble() {
-        return troubles.latest();
+        return failures.latest();
     }
 
     /** Says how each given address last failed, as one that is down could hide the reason. Any thread may call it. */
     public String troubleByAddress() {
-        return troubles.byAddress();
+        return failures.byAddress();
     }
 
     public ConnectionTuning tuning() {
@@ -146,7 +146,7 @@ public final class Connection {
         send(message.encode());
     }
 
-    /** Sends at the end of this turn of the loop, or drops the message if there is no session. */
+    /** Sends at the end of this pass of the loop, or drops the message if there is no session. */
     public void send(byte[] message) {
         if (session != null && session.isWelcomed()) {
             session.send(message);
@@ -160,7 +160,7 @@ public final class Connection {
     }
 
     public void close(Problem why) {
-        troubles.onClosed(why);
+        failures.onClosed(why);
         redial.cancel();
         if (ticker != null) {
             ticker.cancel();
@@ -324,7 +324,7 @@ public final class Connection {
     }
 
     private void abandon(Session lost, Problem problem) {
-        troubles.onLost(lost, addresses().isGiven(lost.address()), problem, loop.nowMicros());
+        failures.onLost(lost, addresses().isGiven(lost.address()), problem, loop.nowMicros());
         endSession(lost);
         tokens.refresh();
         redial.ringBy(loop.nowMicros() + addresses().failAndDrawMicros());

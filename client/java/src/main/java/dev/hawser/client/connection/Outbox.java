@@ -6,7 +6,7 @@ import dev.hawser.kernel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Puts all that is sent in one turn of the loop into one message of the link. */
+/** Puts all that is sent in one pass of the loop into one message of the link. */
 public final class Outbox {
     private static final int FULL_BYTES = 64 << 10;
 

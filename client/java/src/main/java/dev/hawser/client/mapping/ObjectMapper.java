@@ -178,7 +178,7 @@ public final class ObjectMapper<T> {
 
     /** If the stored object is certain and has nothing hidden, an edit and a replacement come to the same. */
     private boolean isEdit(ShareWriter share, Key key, FieldsCodec fields, T value) {
-        return (!share.hasRead(key) || hasHiddenParts(fields, share.peek(key))) && !Origins.wasRead(value);
+        return (!share.hasRead(key) || hasHiddenParts(fields, share.peek(key))) && !ReadRecords.wasRead(value);
     }
 
     private static boolean hasHiddenParts(FieldsCodec fields, byte @Nullable [] object) {

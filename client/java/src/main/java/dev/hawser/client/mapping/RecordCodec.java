@@ -58,9 +58,9 @@ final class RecordCodec implements FieldsCodec {
      * parts. One that the application built gets those of the fields that it edits, if it edits any.
      */
     byte[] encodeFields(Object record, @Nullable Slice edited, ByteWriter out) {
-        byte[] origin = Origins.hiddenFrom(record);
-        Slice kept = Slice.of(origin == null ? Fields.NONE : origin);
-        FieldCursor cursor = new FieldCursor(edited != null && !Origins.wasRead(record) ? edited : kept);
+        byte[] stored = ReadRecords.hiddenFrom(record);
+        Slice kept = Slice.of(stored == null ? Fields.NONE : stored);
+        FieldCursor cursor = new FieldCursor(edited != null && !ReadRecords.wasRead(record) ? edited : kept);
         for (Component component : components) {
             cursor.copyUntil(component.storedName(), out);
             byte[] value = component
@@ -88,7 +88,7 @@ final class RecordCodec implements FieldsCodec {
         }
         Object record = shape.build(arguments);
         if (!shape.isSingleton()) {
-            Origins.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : null);
+            ReadRecords.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : null);
         }
         return record;
     }

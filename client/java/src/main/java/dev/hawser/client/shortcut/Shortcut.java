@@ -22,8 +22,8 @@ import java.util.TreeMap;
 
 /**
  * A second session, with the gateway on a leader's server, for the process's shares in a hot share's group. It gets only the frames that its
- * own turns and commits wait for, so it is silent while it has no <i>errand</i>: a turn or an attempt that was sent this way and is
- * not over.
+ * own turns and commits wait for, so it is silent while it carries no transaction. It carries one from the request for its turn
+ * until that turn or its attempt is over.
  *
  * <p>A turn needs a view of all the open shares, and the others come from the main session. So that nobody waits for those, the
  * process fetches an excerpt of them before it asks for the turn, and again when it hears that its turn is next. The leader stamps
@@ -34,7 +34,7 @@ final class Shortcut implements Link.Listener {
     private static final int WELCOME_PATIENCE_TICKS = 12;
     private static final int IDLE_PATIENCE_TICKS = 6;
 
-    /** The main session is at hand, so an errand does not wait long for a gateway that has fallen silent. */
+    /** The main session is at hand, so a transaction does not wait long for a gateway that has fallen silent. */
     private static final int BUSY_PATIENCE_TICKS = 2;
 
     /** What may be held of an incomplete frame, and of entries that the view has not reached. */
@@ -49,7 +49,7 @@ final class Shortcut implements Link.Listener {
 
     final String address;
     final List<Integer> shares;
-    final Set<TxId> errands = new LinkedHashSet<>();
+    final Set<TxId> carried = new LinkedHashSet<>();
 
     private final Shortcuts owner;
     private final Loop loop;
@@ -92,7 +92,7 @@ final class Shortcut implements Link.Listener {
     }
 
     void ask(ToGateway.AskTurn ask) {
-        errands.add(ask.id());
+        carried.add(ask.id());
         awaitingExcerpt.add(ask);
         if (!owner.fetchSharesBeside(this)) {
             onExcerpt();
@@ -152,7 +152,7 @@ final class Shortcut implements Link.Listener {
             token = latestToken;
             send(new ToGateway.Renew(token).encode());
         }
-        if (!ready || !errands.isEmpty() || ticksSinceProbe >= IDLE_TICKS_PER_PROBE) {
+        if (!ready || !carried.isEmpty() || ticksSinceProbe >= IDLE_TICKS_PER_PROBE) {
             probe();
         }
     }
@@ -161,7 +161,7 @@ final class Shortcut implements Link.Listener {
         if (!welcomed) {
             return WELCOME_PATIENCE_TICKS;
         }
-        return errands.isEmpty() ? IDLE_PATIENCE_TICKS : BUSY_PATIENCE_TICKS;
+        return carried.isEmpty() ? IDLE_PATIENCE_TICKS : BUSY_PATIENCE_TICKS;
     }
 
     private void probe() {
@@ -200,7 +200,7 @@ final class Shortcut implements Link.Listener {
             probeOut = false;
             owner.onPulse();
             ready = pulse.unavailable().isEmpty();
-            if (!ready && !errands.isEmpty()) {
+            if (!ready && !carried.isEmpty()) {
                 owner.onFailed(this, "it cannot reach its shares");
             }
         } else if (message instanceof ToProcess.FramePart part) {

@@ -41,7 +41,7 @@ public final class Shortcuts {
     private final Listener listener;
     private final long tickMicros;
     private final Alarm ticker;
-    private final HotKeys hotKeys = new HotKeys();
+    private final HotKeyHints hotKeys = new HotKeyHints();
     private final Map<String, Shortcut> byAddress = new LinkedHashMap<>();
     private final Map<String, Long> restsUntilMicros = new HashMap<>();
     private int excerptsAwaited;
@@ -81,7 +81,7 @@ public final class Shortcuts {
 
     /** Asks for a turn that is mainly about the key, by its shortcut if one is ready. */
     public void ask(ToGateway.AskTurn ask, int share, Key key) {
-        endErrand(ask.id());
+        stopCarrying(ask.id());
         Shortcut shortcut = byAddress.isEmpty() ? null : byAddress.get(hotKeys.gatewayOf(share, key));
         if (shortcut != null
                 && shortcut.isReady()
@@ -96,7 +96,7 @@ public final class Shortcuts {
     /** Sends a message about a transaction the way that its turn was asked for. */
     public void send(TxId id, byte[] message) {
         for (Shortcut shortcut : byAddress.values()) {
-            if (shortcut.errands.contains(id)) {
+            if (shortcut.carried.contains(id)) {
                 shortcut.dropWaitsOf(id);
                 shortcut.send(message);
                 return;
@@ -106,10 +106,10 @@ public final class Shortcuts {
     }
 
     /** Has whatever follows about the transaction go by the main session. */
-    public void endErrand(TxId id) {
+    public void stopCarrying(TxId id) {
         if (!byAddress.isEmpty()) {
             for (Shortcut shortcut : byAddress.values()) {
-                shortcut.errands.remove(id);
+                shortcut.carried.remove(id);
                 shortcut.dropWaitsOf(id);
             }
         }
@@ -169,7 +169,7 @@ public final class Shortcuts {
         onView();
         if (view > intake.received()) {
             connection.send(new ToGateway.Hurry(view));
-        } else if (from.errands.isEmpty()) {
+        } else if (from.carried.isEmpty()) {
             // Nobody waits for this process now, so there is time to spare the main session the same entries.
             intake.tellMainSession();
         }
@@ -187,7 +187,7 @@ public final class Shortcuts {
         if (byAddress.remove(shortcut.address, shortcut)) {
             shortcut.close();
             if (connection.isUp()) {
-                shortcut.errands.forEach(listener::onErrandLost);
+                shortcut.carried.forEach(listener::onShortcutLost);
             }
         }
     }
@@ -202,7 +202,7 @@ public final class Shortcuts {
         List<String> wanted = hotKeys.gateways();
         for (Shortcut shortcut : List.copyOf(byAddress.values())) {
             boolean suits = wanted.contains(shortcut.address) && shortcut.shares.equals(sharesFor(shortcut.address));
-            if (suits || !shortcut.errands.isEmpty()) {
+            if (suits || !shortcut.carried.isEmpty()) {
                 shortcut.tick(connection.token());
             } else {
                 close(shortcut);
@@ -244,6 +244,6 @@ public final class Shortcuts {
         void onRefusedByShortcut(ToProcess.Refused refused);
 
         /** A transaction's turn or attempt has been lost with a shortcut, and the main session must take it over. */
-        void onErrandLost(TxId id);
+        void onShortcutLost(TxId id);
     }
 }

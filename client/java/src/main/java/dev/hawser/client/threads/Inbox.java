@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class Inbox {
     /** Lets sockets, timers and the loop's other clients have their turn. */
-    private static final int TASKS_PER_TURN = 512;
+    private static final int TASKS_PER_PASS = 512;
 
     private final Loop loop;
     private final Runnable afterTasks;
@@ -51,7 +51,7 @@ public final class Inbox {
     private void drain() {
         try {
             Runnable task;
-            for (int count = 0; count < TASKS_PER_TURN && (task = tasks.poll()) != null; count++) {
+            for (int count = 0; count < TASKS_PER_PASS && (task = tasks.poll()) != null; count++) {
                 task.run();
             }
             afterTasks.run();

@@ -33,7 +33,7 @@ final class Call {
     private final Attempts attempts = new Attempts();
     private final Delivery delivery;
     private final Lines.Member lines;
-    private final Patience patience;
+    private final LocalRetries retries;
     private final Turn turn;
 
     private Stage stage = Stage.RUNNING;
@@ -54,7 +54,7 @@ final class Call {
         diagnosis = new Diagnosis(calls, this);
         delivery = new Delivery(calls, this, attempts);
         lines = calls.lines.new Member(this);
-        patience = new Patience(calls.tuning);
+        retries = new LocalRetries(calls.tuning);
         turn = new Turn(calls, this);
     }
 
@@ -182,7 +182,7 @@ final class Call {
         ShareKey overwritten = busy == null ? run.overwrittenIn(calls.views.latest()) : null;
         if (overwritten != null
                 && calls.count() > 1
-                && patience.allowsRerun(submission(), overwritten, timing.bodyMicros())) {
+                && retries.allowsRerun(submission(), overwritten, timing.bodyMicros())) {
             // The rival may be this process's own commit, against which a turn would be wasted.
             diagnosis.onLoss(overwritten, true);
             runAgain();
@@ -273,14 +273,14 @@ final class Call {
         if (target == null
                 || turn.isLong()
                 || !lines.isHeldByAnother(target)
-                || !patience.allowsWait(submission(), target)) {
+                || !retries.allowsWait(submission(), target)) {
             enter(Stage.AWAITING_TURN);
             turn.onLoss(submission(), target);
             askForTurn(target);
             lines.holdOnly(target);
         } else {
             enter(Stage.IN_LINE);
-            patience.joinLine(lines, target, submission());
+            retries.joinLine(lines, target, submission());
         }
     }
 
@@ -409,7 +409,7 @@ final class Call {
     private void standAside(Stage wait, AbortReason reason, @Nullable ShareKey target) {
         enter(wait);
         diagnosis.onLongWait(reason, target);
-        patience.restore();
+        retries.restore();
         lines.leave();
         turn.end();
     }
@@ -472,7 +472,7 @@ final class Call {
         if (stage == Stage.QUEUED) {
             calls.admission.dequeue(this);
         } else if (stage == Stage.SENT) {
-            calls.shortcuts.endErrand(id);
+            calls.shortcuts.stopCarrying(id);
         } else if (stage.watchesView() || stage == Stage.AWAITING_TURN) {
             calls.unwatchView(this);
             lines.onTurnWaitEnded(turn.isHeld());

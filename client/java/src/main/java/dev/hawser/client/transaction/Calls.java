@@ -111,7 +111,7 @@ public final class Calls {
         tell(refused.id(), call -> call.onRefused(refused, true));
     }
 
-    public void onErrandLost(TxId id) {
+    public void onShortcutLost(TxId id) {
         tell(id, Call::resume);
     }
 

@@ -88,7 +88,7 @@ final class Delivery {
 
     /** The first copy may have gone by a shortcut. Later ones go by the main session. */
     void resend() {
-        calls.shortcuts.endErrand(call.id);
+        calls.shortcuts.stopCarrying(call.id);
         sendCopy(calls.loop.nowMicros());
     }
 

@@ -146,7 +146,7 @@ final class Turn {
         if (target != null && lost.message.length <= MAX_SHORTCUT_BYTES) {
             calls.shortcuts.ask(ask, target.share.id(), target.key);
         } else {
-            calls.shortcuts.endErrand(call.id);
+            calls.shortcuts.stopCarrying(call.id);
             calls.connection.send(ask);
         }
     }
@@ -233,7 +233,7 @@ final class Turn {
     void end() {
         if (asked) {
             calls.shortcuts.send(call.id, new ToGateway.EndTurn(call.id).encode());
-            calls.shortcuts.endErrand(call.id);
+            calls.shortcuts.stopCarrying(call.id);
         }
         asked = false;
         held = false;

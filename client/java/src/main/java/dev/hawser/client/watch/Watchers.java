@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 /** All of a client's subscriptions. They start on the loop, so that none misses or repeats what happens meanwhile. */
 public final class Watchers {
     private final Inbox inbox;
-    private final List<ChangeCourier> ofChanges = new ArrayList<>();
-    private final List<StateCourier> ofState = new ArrayList<>();
+    private final List<ChangeNotifier> ofChanges = new ArrayList<>();
+    private final List<StateNotifier> ofState = new ArrayList<>();
     private volatile boolean changesEnded;
 
     public Watchers(Inbox inbox) {
@@ -25,26 +25,26 @@ public final class Watchers {
 
     /** Any thread may call it. */
     public Subscription watch(Executor executor, Watcher watcher, Supplier<View> latest) {
-        var courier = new ChangeCourier(executor, watcher, () -> changesEnded, this::onClose);
+        var notifier = new ChangeNotifier(executor, watcher, () -> changesEnded, this::onClose);
         inbox.post(() -> {
-            ofChanges.add(courier);
-            courier.start(latest.get());
+            ofChanges.add(notifier);
+            notifier.start(latest.get());
         });
-        return courier;
+        return notifier;
     }
 
     /** Any thread may call it. */
     public Subscription watchState(
             Executor executor, Consumer<ConnectionState> listener, Supplier<ConnectionState> current) {
-        var courier = new StateCourier(executor, listener, this::onClose);
+        var notifier = new StateNotifier(executor, listener, this::onClose);
         boolean taken = inbox.post(() -> {
-            ofState.add(courier);
-            courier.offer(current.get());
+            ofState.add(notifier);
+            notifier.offer(current.get());
         });
         if (!taken) {
-            courier.offer(ConnectionState.CLOSED);
+            notifier.offer(ConnectionState.CLOSED);
         }
-        return courier;
+        return notifier;
     }
 
     /** Lets no further call to a watcher of changes begin. Any thread may call it. */
@@ -53,18 +53,18 @@ public final class Watchers {
     }
 
     public void onView(View view, Trail trail) {
-        for (ChangeCourier courier : ofChanges) {
-            courier.offer(view, trail);
+        for (ChangeNotifier notifier : ofChanges) {
+            notifier.offer(view, trail);
         }
     }
 
     public void onState(ConnectionState state) {
-        for (StateCourier courier : ofState) {
-            courier.offer(state);
+        for (StateNotifier notifier : ofState) {
+            notifier.offer(state);
         }
     }
 
-    private void onClose(Courier closed) {
+    private void onClose(Notifier closed) {
         inbox.post(() -> {
             ofChanges.remove(closed);
             ofState.remove(closed);

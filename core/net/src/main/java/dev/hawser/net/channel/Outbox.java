@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages that wait for one channel. All that a turn of the loop adds leave in one write, with no timer.
+ * The messages that wait for one channel. All that a pass of the loop adds leave in one write, with no timer.
  *
  * <p>Messages wait as the caller's arrays, and are copied to socket buffers a chunk at a time as the channel takes them.
  * So a slow reader pins a chunk or two of native memory, and an array sent to many readers is held once.

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Sends and receives messages for the owner of one loop. All that is sent to a mailbox in one turn of the loop travels
+ * Sends and receives messages for the owner of one loop. All that is sent to a mailbox in one pass of the loop travels
  * as one parcel, because packets cost far more than bytes. A parcel is the sender's cluster time, then the messages.
  * If it comes by way of a third server ({@link Paths}), the sender's id, negated, stands before that.
  */

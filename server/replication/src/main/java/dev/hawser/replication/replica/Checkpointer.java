@@ -24,7 +24,7 @@ final class Checkpointer {
 
     private final Context context;
     private final HeapLog log;
-    private final Applier applier;
+    private final LogPlayer player;
     private final StateMachine machine;
     private final CheckpointFiles files;
 
@@ -55,13 +55,13 @@ final class Checkpointer {
     Checkpointer(
             Context context,
             HeapLog log,
-            Applier applier,
+            LogPlayer player,
             StateMachine machine,
             CheckpointFiles files,
             StoredCheckpoint base) {
         this.context = context;
         this.log = log;
-        this.applier = applier;
+        this.player = player;
         this.machine = machine;
         this.files = files;
         this.newest = base;
@@ -88,7 +88,7 @@ final class Checkpointer {
     /** Returns the newest checkpoint if the log is full although the machine's state is still that checkpoint's. */
     @Nullable
     StoredCheckpoint stuckAt() {
-        return log.room() == 0 && applier.checkpointIndex() == newest.index() ? newest : null;
+        return log.room() == 0 && player.checkpointIndex() == newest.index() ? newest : null;
     }
 
     /** Lets go of old segments: by a checkpoint, or by writing the entries again if that is cheaper or the only way. */
@@ -96,7 +96,7 @@ final class Checkpointer {
         if (state != State.IDLE) {
             return;
         }
-        boolean canWrite = applier.checkpointIndex() > newest.index();
+        boolean canWrite = player.checkpointIndex() > newest.index();
         if (canWrite && 4 * logBytes() >= newest.sizeBytes()) {
             wanted = true;
         } else {
@@ -118,12 +118,12 @@ final class Checkpointer {
 
     /** Tells whether the newest checkpoint includes the index, or one that is written now would. */
     boolean canInclude(long index) {
-        return Math.max(applier.checkpointIndex(), newest.index()) >= index;
+        return Math.max(player.checkpointIndex(), newest.index()) >= index;
     }
 
     /** Tells whether no checkpoint can include the index until more than this is committed. */
     boolean isStuckBefore(long index, long commitIndex) {
-        return applier.index() == commitIndex && !canInclude(index);
+        return player.index() == commitIndex && !canInclude(index);
     }
 
     /** Notes that a checkpoint's file is damaged, and tells whether that is news. */
@@ -160,7 +160,7 @@ final class Checkpointer {
     }
 
     private boolean isDue() {
-        long entries = applier.checkpointIndex() - newest.index();
+        long entries = player.checkpointIndex() - newest.index();
         if (entries <= 0) {
             return false;
         }
@@ -175,15 +175,15 @@ final class Checkpointer {
     }
 
     private void write() {
-        if (applier.checkpointIndex() <= newest.index()) {
+        if (player.checkpointIndex() <= newest.index()) {
             state = State.IDLE;
             files.passTurn();
             return;
         }
         state = State.WRITING;
-        long appliedBytes = applier.appliedBytes();
+        long appliedBytes = player.appliedBytes();
         files.write(
-                applier.checkpointHeader(),
+                player.checkpointHeader(),
                 machine.checkpoint(),
                 stored -> context.step(() -> onDurable(stored, appliedBytes)));
     }
@@ -202,7 +202,7 @@ final class Checkpointer {
     }
 
     private long logBytes() {
-        return applier.appliedBytes() - appliedBytesAtNewest;
+        return player.appliedBytes() - appliedBytesAtNewest;
     }
 
     private long thresholdBytes() {

@@ -25,7 +25,7 @@ final class Election {
     private final Raft raft;
     private final Map<Integer, Long> heardAtMicros = new TreeMap<>();
     private final Map<Integer, Long> incarnations = new TreeMap<>();
-    private @Nullable Tally tally;
+    private @Nullable Ballots ballots;
     private long deadlineMicros;
     private int lostInARow;
     private int votesBeingSynced;
@@ -68,7 +68,7 @@ final class Election {
 
     /** Gives the leader, present or expected, a full timeout. Voters wait their turn, so that votes seldom split. */
     void waitForLeader() {
-        tally = null;
+        ballots = null;
         int rank = 0;
         for (int voter : raft.members().voters()) {
             if (voter == context.self) {
@@ -84,8 +84,8 @@ final class Election {
 
     /** Ends the round that this replica has won, and returns each voter's incarnation if all of them voted. */
     Map<Integer, Long> onWon() {
-        Tally won = tally;
-        tally = null;
+        Ballots won = ballots;
+        ballots = null;
         lostInARow = 0;
         return won != null && won.ballot() != Ballot.POLL && won.term() == raft.term()
                 ? won.unanimousIncarnations()
@@ -117,13 +117,13 @@ final class Election {
         if (!mayStand() || (ballot == Ballot.POLL && now < deadlineMicros)) {
             return;
         }
-        Tally round = tally;
+        Ballots round = ballots;
         if (round == null
                 || round.ballot() != ballot
                 || round.term() != raft.term()
                 || now - round.startMicros() >= 2 * timeoutMicros()) {
-            round = new Tally(context, ballot, raft.term(), raft.members(), incarnations);
-            tally = round;
+            round = new Ballots(context, ballot, raft.term(), raft.members(), incarnations);
+            ballots = round;
             if (ballot != Ballot.POLL) {
                 awaitVotes(round);
             }
@@ -150,13 +150,13 @@ final class Election {
             context.send(candidate, vote);
         } else {
             context.sendWhenSynced(candidate, vote);
-            tally = null;
+            ballots = null;
             afterSyncingVote(this::waitForLeader);
         }
     }
 
     void onVote(int voter, Envelope envelope, Message.Vote vote) {
-        Tally round = tally;
+        Ballots round = ballots;
         if (round == null || vote.round() != round.round() || round.term() != raft.term()) {
             return;
         }
@@ -172,7 +172,7 @@ final class Election {
 
     /** The library does not learn a later term from a poll that is refused, and would repeat that poll for ever. */
     void onRefusal(int votersTerm) {
-        if (tally != null && tally.ballot() == Ballot.POLL && votersTerm > raft.term()) {
+        if (ballots != null && ballots.ballot() == Ballot.POLL && votersTerm > raft.term()) {
             raft.restart(votersTerm, false);
         }
     }
@@ -197,9 +197,9 @@ final class Election {
                 && voters.indexOf(context.self) < voters.indexOf(candidate);
     }
 
-    private void awaitVotes(Tally round) {
+    private void awaitVotes(Ballots round) {
         afterSyncingVote(() -> {
-            if (round.equals(tally)) {
+            if (round.equals(ballots)) {
                 // The voters' disks are likely as slow as this one.
                 long syncMicros = context.listenedMicros() - round.startMicros();
                 long patienceMicros = (timeoutMicros() / 2) << Math.min(lostInARow++, MAX_DOUBLINGS);
@@ -220,7 +220,7 @@ final class Election {
         });
     }
 
-    private void reportLoss(Tally round) {
+    private void reportLoss(Ballots round) {
         if (!round.incompleteMajority().isEmpty() && !hasReportedLoss) {
             hasReportedLoss = true;
             LOG.error(

@@ -24,7 +24,7 @@ final class Leadership {
     private final Checkpointer checkpointer;
     private final int term;
     private final Map<Integer, Long> unanimousIncarnations;
-    private final Proposals proposals;
+    private final CommandQueue commands;
     private final long openingIndex;
     private final Map<Integer, Follower> followers = new TreeMap<>();
     private long writtenIndex;
@@ -54,7 +54,7 @@ final class Leadership {
         this.term = raft.term();
         this.checkpointer = checkpointer;
         this.unanimousIncarnations = unanimousIncarnations;
-        this.proposals = new Proposals(raft, context.settings);
+        this.commands = new CommandQueue(raft, context.settings);
         this.openingIndex = raft.log().last().index();
         trackMembers();
     }
@@ -71,7 +71,7 @@ final class Leadership {
     }
 
     void propose(byte[] command) {
-        proposals.add(command);
+        commands.add(command);
     }
 
     void handOver(int server) {
@@ -176,7 +176,7 @@ final class Leadership {
         }
         commit();
         if (successor == 0) {
-            proposals.append(Math.min(raft.commitIndex(), syncedIndex));
+            commands.append(Math.min(raft.commitIndex(), syncedIndex));
         }
         Position last = raft.log().last();
         // The library would wait a heartbeat if the log were not committed yet, and fail if the successor lacked some.

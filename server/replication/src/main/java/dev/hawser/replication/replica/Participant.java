@@ -21,7 +21,7 @@ final class Participant implements Raft.Sender {
     private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
     private final Context context;
-    private final Applier applier;
+    private final LogPlayer player;
     private final Raft raft;
     private final Election election;
     private final Following following;
@@ -44,7 +44,7 @@ final class Participant implements Raft.Sender {
             Runnable stop) {
         this.context = context;
         this.receiver = receiver;
-        applier = new Applier(context, machine, base.header(), this::sendCommitNotices);
+        player = new LogPlayer(context, machine, base.header(), this::sendCommitNotices);
         Position last = entries.isEmpty()
                 ? base.header().last()
                 : entries.get(entries.size() - 1).position();
@@ -54,7 +54,7 @@ final class Participant implements Raft.Sender {
         tickedAtMicros = context.listenedMicros();
         election = new Election(context, raft);
         following = new Following(context, raft, election, receiver, stop);
-        checkpointer = new Checkpointer(context, raft.log(), applier, machine, files, base);
+        checkpointer = new Checkpointer(context, raft.log(), player, machine, files, base);
     }
 
     @Nullable
@@ -74,7 +74,7 @@ final class Participant implements Raft.Sender {
     /** See {@link Checkpointer#stuckAt}. */
     @Nullable
     StoredCheckpoint stuckAt() {
-        return applier.index() == raft.commitIndex() ? checkpointer.stuckAt() : null;
+        return player.index() == raft.commitIndex() ? checkpointer.stuckAt() : null;
     }
 
     List<Entry> entriesAfter(long index) {
@@ -96,7 +96,7 @@ final class Participant implements Raft.Sender {
         endLeadership();
         retired = true;
         checkpointer.retire();
-        applier.retire();
+        player.retire();
     }
 
     void unpinLog() {
@@ -162,10 +162,10 @@ final class Participant implements Raft.Sender {
         }
         context.log.flush();
         while (handedIndex < raft.commitIndex()) {
-            applier.add(raft.log().entryAt(++handedIndex));
+            player.add(raft.log().entryAt(++handedIndex));
         }
-        applier.applySome();
-        if (context.isRejoining() && applier.index() >= readmitIndex) {
+        player.applySome();
+        if (context.isRejoining() && player.index() >= readmitIndex) {
             context.readmit();
             if (!context.isRejoining() && leadership == null && raft.leader() != 0) {
                 context.send(raft.leader(), new Message.Alive());
@@ -220,14 +220,14 @@ final class Participant implements Raft.Sender {
     private void lead() {
         LOG.info("Server {} leads group {} in term {}", context.self, context.group, raft.term());
         leadership = new Leadership(context, raft, this, checkpointer, election.onWon());
-        applier.leadFrom(raft.log().last());
+        player.leadFrom(raft.log().last());
     }
 
     private void endLeadership() {
         if (leadership != null) {
             leadership.end();
             leadership = null;
-            applier.follow();
+            player.follow();
         }
     }
 
@@ -235,19 +235,19 @@ final class Participant implements Raft.Sender {
         Role role;
         if (context.isStopped()) {
             role = Role.STOPPED;
-        } else if (applier.isLeading()) {
+        } else if (player.isLeading()) {
             role = Role.LEADER;
         } else {
             role = context.isRejoining() ? Role.REJOINING : Role.FOLLOWER;
         }
         int leader = context.isStopped() ? 0 : election.leader();
-        Members members = applier.members();
+        Members members = player.members();
         List<Integer> waitingFor = role == Role.REJOINING && leader == 0 ? election.silentVoters() : List.of();
         return new ReplicaStatus(
                 role,
                 raft.term(),
                 leader,
-                applier.index(),
+                player.index(),
                 Math.max(raft.commitIndex(), following.leadersCommitIndex()),
                 members.voters(),
                 members.learners(),

@@ -79,7 +79,7 @@ public final class StoreGroup {
         return new Machine();
     }
 
-    /** Starts serving, in the same turn of the loop as the replica was given the {@link #machine}. */
+    /** Starts serving, in the same pass of the loop as the replica was given the {@link #machine}. */
     public void start(Replica started) {
         replica = started;
         context.courier().open(Mailbox.Kind.GROUP, context.group(), ToGroup::read, (server, message) -> {

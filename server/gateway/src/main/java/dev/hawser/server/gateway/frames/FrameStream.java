@@ -236,7 +236,7 @@ public final class FrameStream {
         }
     }
 
-    /** Has the stream look for work at the end of this turn of the loop, when it can join the turn's replies. */
+    /** Has the stream look for work at the end of this pass of the loop, when it can join that pass's replies. */
     public void stir() {
         stirred = true;
         outlet.flushSoon();

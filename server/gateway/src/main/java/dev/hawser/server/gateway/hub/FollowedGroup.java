@@ -37,7 +37,7 @@ final class FollowedGroup {
     private final GatewaySettings settings;
     private final Loop loop;
     private final GroupProgress progress;
-    private final Folder folder;
+    private final TailFolder folder;
     private final FeedCursor cursor;
     private final Copier copier;
     private final TailPolicy policy;
@@ -58,7 +58,7 @@ final class FollowedGroup {
             GatewaySettings settings,
             Loop loop,
             GroupProgress progress,
-            Folder folder,
+            TailFolder folder,
             Consumer<ToGroup> leader,
             Predicate<ShareTap> forget,
             Silence silence) {

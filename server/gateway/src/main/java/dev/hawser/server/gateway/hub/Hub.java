@@ -41,7 +41,7 @@ public final class Hub {
     private final ClusterClock clock;
     private final Paths paths;
     private final Roster roster;
-    private final Folder folder;
+    private final TailFolder folder;
     private final Map<Integer, GroupProgress> progressByGroup = new ConcurrentHashMap<>();
     private final Map<Integer, ShareTap> taps = new ConcurrentHashMap<>();
     private final Map<Integer, FollowedGroup> groups = new TreeMap<>();
@@ -62,7 +62,7 @@ public final class Hub {
         this.clock = clock;
         this.paths = paths;
         this.roster = roster;
-        this.folder = new Folder(loop);
+        this.folder = new TailFolder(loop);
     }
 
     /** Starts work. It must be called on the hub's loop. */

@@ -13,7 +13,7 @@ public interface Caller {
     @Nullable
     OpenShare share(int id);
 
-    /** Sends the message with whatever else this turn of the loop has for the process. A closed session drops it. */
+    /** Sends the message with whatever else this pass of the loop has for the process. A closed session drops it. */
     void send(ToProcess message);
 
     /** Has a hint go out with the grant that follows it. */

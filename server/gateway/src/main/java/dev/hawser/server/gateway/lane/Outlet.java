@@ -9,7 +9,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of a session's link. All that one turn of the loop has for the process leaves as one packet.
+ * The sending side of a session's link. All that one pass of the loop has for the process leaves as one packet.
  *
  * <p>Frames wait for room in the {@link SendWindow} and for a congested link, but replies cannot. So once enough of those have piled up the outlet stops
  * reading requests, and what is queued stays bounded.

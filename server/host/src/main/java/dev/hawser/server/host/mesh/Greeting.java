@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId zero while the speaker does not know its cluster
  * @param run a random number that tells the speaker's process from any other with its id
- * @param loop the index of the receiver's loop that the connection is for, or {@link #ROLL_CALL}
+ * @param loop the index of the receiver's loop that the connection is for, or {@link #RUN_QUERY}
  * @param address where the speaker listens
  */
 record Greeting(int version, long clusterId, int from, long run, int to, int loop, String address) {
@@ -23,7 +23,7 @@ record Greeting(int version, long clusterId, int from, long run, int to, int loo
     static final int VERSION = 3;
 
     /** Asks only for the answering greeting. */
-    static final int ROLL_CALL = -1;
+    static final int RUN_QUERY = -1;
 
     static final int MAX_BYTES = 1024;
 

@@ -60,7 +60,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
         }
         Tagged tagged = (Tagged) read;
         if (tagged.tag() == Tags.MAILBOXES) {
-            mesh.standby().onMailboxes(heard.from(), tagged.message());
+            mesh.spareConnections().onMailboxes(heard.from(), tagged.message());
             return;
         }
         Inbox inbox = mesh.inbox(tagged.tag());

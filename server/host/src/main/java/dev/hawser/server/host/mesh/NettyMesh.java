@@ -41,7 +41,7 @@ public final class NettyMesh implements Mesh {
 
     private final int self;
     private final long run = new SecureRandom().nextLong() | 1;
-    private final Runs runs = new Runs(server -> RollCall.ask(this, server));
+    private final Runs runs = new Runs(server -> RunQuery.ask(this, server));
     private final String ownAddress;
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
     private final @Nullable ServerTls tls;
@@ -50,7 +50,7 @@ public final class NettyMesh implements Mesh {
     private final Map<Loop, Sender> senders = new ConcurrentHashMap<>();
     private final Map<Integer, Inbox> inboxes = new ConcurrentHashMap<>();
     private final AtomicLong bytesFromOtherThreads = new AtomicLong();
-    private final Standby standby = new Standby(this);
+    private final SpareConnections spareConnections = new SpareConnections(this);
     private volatile long clusterId;
 
     /** Makes a mesh. The first loop takes the messages of senders that don't yet know better. */
@@ -61,7 +61,7 @@ public final class NettyMesh implements Mesh {
         this.tls = tls;
         this.addressBook = new AddressBook(config.seeds(), config.routes());
         addLoop(firstLoop);
-        standby.start(firstLoop);
+        spareConnections.start(firstLoop);
     }
 
     /** Gives a loop, which must never block, sockets of its own. */
@@ -74,7 +74,7 @@ public final class NettyMesh implements Mesh {
     public void addLogLoop(NettyLoop loop) {
         var sender = new Sender(this, loop);
         senders.put(loop, sender);
-        standby.serveLog(loop, sender);
+        spareConnections.serveLog(loop, sender);
     }
 
     @Override
@@ -150,7 +150,7 @@ public final class NettyMesh implements Mesh {
         Sockets.spareAcks(pipeline.channel(), RESEND_MICROS);
         pipeline.addLast(
                 new MessageDecoder(Framing.LENGTH_AND_TAG, Greeting.MAX_BYTES, MAX_MESSAGE_BYTES),
-                new Doorman(this, onAdmitted));
+                new GreetingCheck(this, onAdmitted));
     }
 
     public MeshCounters counters() {
@@ -222,8 +222,8 @@ public final class NettyMesh implements Mesh {
         return Objects.requireNonNull(senders.get(loops.get(loopIndex)));
     }
 
-    Standby standby() {
-        return standby;
+    SpareConnections spareConnections() {
+        return spareConnections;
     }
 
     List<NettyLoop> loops() {

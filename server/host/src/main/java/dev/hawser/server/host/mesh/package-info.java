@@ -5,7 +5,7 @@
  * is written by the thread that made it and read by the thread that uses it, and connections number by loops, not by
  * groups. A sender begins with the receiver's first loop; a message that arrives on the wrong one is passed on, and its
  * sender is told the right one. There are two exceptions, both for a leader's sake: a lane's messages go by its hub ({@code
- * Tags.routeOf}). {@code Standby} dials ahead what a change of leader will need.
+ * Tags.routeOf}). {@code SpareConnections} dials ahead what a change of leader will need.
  */
 @NullMarked
 package dev.hawser.server.host.mesh;

@@ -40,7 +40,7 @@ public final class Port implements AutoCloseable {
 
     private final Services services;
     private final List<NettyLoop> loops;
-    private final Admissions admissions;
+    private final PortQuota quota;
     private final Channel listener = Sockets.newListener();
 
     /** Starts listening on the loop, which also takes the new connections if there are no lanes. */
@@ -49,7 +49,7 @@ public final class Port implements AutoCloseable {
         this.loops = services.lanes().loops().isEmpty()
                 ? List.of(loop)
                 : services.lanes().loops();
-        this.admissions = new Admissions(config.maxConnections(), loops.size());
+        this.quota = new PortQuota(config.maxConnections(), loops.size());
         listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
         listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
         listener.pipeline().addLast(new Acceptor());
@@ -66,7 +66,7 @@ public final class Port implements AutoCloseable {
 
     /** Returns the number of connected clients. */
     public int clients() {
-        return admissions.clients();
+        return quota.clients();
     }
 
     /** Stops listening. Connections end with their loops. */
@@ -79,12 +79,12 @@ public final class Port implements AutoCloseable {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             Channel channel = (Channel) accepted;
-            int lane = admissions.enterLane();
+            int lane = quota.enterLane();
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             channel.pipeline().addLast(new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel registered) {
-                    new Arrival(services, admissions, registered, lane).begin();
+                    new ProtocolDetector(services, quota, registered, lane).begin();
                 }
             });
             loops.get(lane).eventLoop().register(channel);

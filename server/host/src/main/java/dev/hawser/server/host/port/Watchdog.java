@@ -25,7 +25,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private static final int UNCOUNTED_PARTIAL_BYTES = 64 << 10;
 
     private final Channel channel;
-    private final Admissions admissions;
+    private final PortQuota quota;
     private final int lane;
     private final Duration patience;
     private @Nullable Future<?> check;
@@ -34,9 +34,9 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private long partialBytes;
     private long countedBytes;
 
-    Watchdog(Channel channel, Admissions admissions, int lane, Duration patience) {
+    Watchdog(Channel channel, PortQuota quota, int lane, Duration patience) {
         this.channel = channel;
-        this.admissions = admissions;
+        this.quota = quota;
         this.lane = lane;
         this.patience = patience;
     }
@@ -48,7 +48,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
         releaseCountedBytes();
         if (stranger) {
             stranger = false;
-            admissions.removeStranger(channel);
+            quota.removeStranger(channel);
         }
     }
 
@@ -61,14 +61,14 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        admissions.addStranger(channel);
+        quota.addStranger(channel);
         checkLater();
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         onMessage();
-        admissions.leaveLane(lane);
+        quota.leaveLane(lane);
         if (check != null) {
             check.cancel(false);
         }
@@ -93,12 +93,12 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private boolean countPartialBytes() {
         long added = partialBytes - countedBytes;
         countedBytes = partialBytes;
-        return admissions.addPartialBytes(added);
+        return quota.addPartialBytes(added);
     }
 
     private void releaseCountedBytes() {
         if (countedBytes > 0) {
-            admissions.addPartialBytes(-countedBytes);
+            quota.addPartialBytes(-countedBytes);
             countedBytes = 0;
         }
     }

@@ -191,7 +191,7 @@ final class Batcher {
         timer.cancel();
     }
 
-    /** Has a batch proposed at the end of this turn of the loop if one is due, or else looks again when one will be. */
+    /** Has a batch proposed at the end of this pass of the loop if one is due, or else looks again when one will be. */
     private void plan() {
         if (stopped || proposalPosted || inFlight.size() > (overtaking ? 1 : 0)) {
             return;

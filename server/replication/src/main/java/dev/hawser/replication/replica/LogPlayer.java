@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * exceptions, and in short slices, so that a long replay does not silence the replica. Its queue holds entries of the
  * log since the last checkpoint, so the log's limit is its own.
  */
-final class Applier {
+final class LogPlayer {
 
     private final Context context;
     private final StateMachine machine;
@@ -37,7 +37,7 @@ final class Applier {
     private long toldIndex;
 
     /** Takes a task that tells the followers how far the log is committed. */
-    Applier(Context context, StateMachine machine, CheckpointHeader base, Runnable tellFollowers) {
+    LogPlayer(Context context, StateMachine machine, CheckpointHeader base, Runnable tellFollowers) {
         this.tellFollowers = tellFollowers;
         this.context = context;
         this.machine = machine;

@@ -7,13 +7,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Serves one listener to the connection's state. One that falls far behind misses the oldest changes. */
-final class StateCourier extends Courier {
+final class StateNotifier extends Notifier {
     private static final int MAX_WAITING = 64;
 
     private final Consumer<ConnectionState> listener;
     private final Deque<ConnectionState> waiting = new ArrayDeque<>();
 
-    StateCourier(Executor executor, Consumer<ConnectionState> listener, Consumer<Courier> onClose) {
+    StateNotifier(Executor executor, Consumer<ConnectionState> listener, Consumer<Notifier> onClose) {
         super(executor, onClose);
         this.listener = listener;
     }

@@ -7,14 +7,14 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
 /** Calls one listener on its executor, one call at a time, for as long as a subclass has news for it. */
-abstract class Courier implements Subscription {
+abstract class Notifier implements Subscription {
 
     private final Executor executor;
-    private final Consumer<Courier> onClose;
+    private final Consumer<Notifier> onClose;
     private boolean underWay;
     private volatile boolean closed;
 
-    Courier(Executor executor, Consumer<Courier> onClose) {
+    Notifier(Executor executor, Consumer<Notifier> onClose) {
         this.executor = executor;
         this.onClose = onClose;
     }

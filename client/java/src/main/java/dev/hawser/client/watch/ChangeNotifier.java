@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Serves one {@link Watcher}. However slow that is, this keeps three views and one limited trail: what the watcher saw
  * last, the end of a catch-up that it has yet to see, and the commits since.
  */
-final class ChangeCourier extends Courier {
+final class ChangeNotifier extends Notifier {
     private final Watcher watcher;
     private final BooleanSupplier hasEnded;
     private @Nullable View seen;
@@ -30,7 +30,7 @@ final class ChangeCourier extends Courier {
     /** What the watcher last saw of the shares that are unavailable, so that it hears what has been deleted when they are back. */
     private Map<String, ShareCopy> lastSeen = Map.of();
 
-    ChangeCourier(Executor executor, Watcher watcher, BooleanSupplier hasEnded, Consumer<Courier> onClose) {
+    ChangeNotifier(Executor executor, Watcher watcher, BooleanSupplier hasEnded, Consumer<Notifier> onClose) {
         super(executor, onClose);
         this.watcher = watcher;
         this.hasEnded = hasEnded;

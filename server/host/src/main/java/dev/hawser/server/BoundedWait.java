@@ -5,7 +5,7 @@ import dev.hawser.kernel.runtime.Micros;
 import java.util.function.BooleanSupplier;
 
 /** Waits on a loop for something that may never happen. */
-record Patience(Loop loop, long micros) {
+record BoundedWait(Loop loop, long micros) {
     private static final long POLL_MICROS = Micros.ofMillis(20);
 
     /** Takes the next step once the condition holds, or the patience has run out. */

@@ -13,14 +13,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Checks the greeting on an accepted connection, and moves the connection to the loop that it asks for. */
-final class Doorman extends ChannelInboundHandlerAdapter {
-    private static final Logger LOG = LoggerFactory.getLogger(Doorman.class);
+final class GreetingCheck extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(GreetingCheck.class);
 
     private final NettyMesh mesh;
     private final Runnable onAdmitted;
     private boolean greeted;
 
-    Doorman(NettyMesh mesh, Runnable onAdmitted) {
+    GreetingCheck(NettyMesh mesh, Runnable onAdmitted) {
         this.mesh = mesh;
         this.onAdmitted = onAdmitted;
     }
@@ -42,7 +42,7 @@ final class Doorman extends ChannelInboundHandlerAdapter {
             Framing.LENGTH_AND_TAG.refuse(channel, objection);
             return;
         }
-        if (heard.loop() == Greeting.ROLL_CALL) {
+        if (heard.loop() == Greeting.RUN_QUERY) {
             sayAndClose(channel, new Tagged(Tags.GREETING, answer.encode()));
             return;
         }

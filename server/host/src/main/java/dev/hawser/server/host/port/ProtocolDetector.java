@@ -13,24 +13,24 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 
 /** Finds out what an accepted connection is, and hands it to the gateway or the mesh. */
-final class Arrival {
+final class ProtocolDetector {
     private static final int HTTP_GET = 0x47455420;
     private static final byte TLS_HANDSHAKE = 0x16;
 
     private final Port.Services services;
-    private final Admissions admissions;
+    private final PortQuota quota;
     private final Channel channel;
     private final ChannelPipeline pipeline;
     private final int lane;
     private final Watchdog watchdog;
 
-    Arrival(Port.Services services, Admissions admissions, Channel channel, int lane) {
+    ProtocolDetector(Port.Services services, PortQuota quota, Channel channel, int lane) {
         this.services = services;
-        this.admissions = admissions;
+        this.quota = quota;
         this.channel = channel;
         this.pipeline = channel.pipeline();
         this.lane = lane;
-        this.watchdog = new Watchdog(channel, admissions, lane, services.patience());
+        this.watchdog = new Watchdog(channel, quota, lane, services.patience());
     }
 
     void begin() {
@@ -55,7 +55,7 @@ final class Arrival {
             refuse(in, "this is a Hawser server, and that is not its protocol, or not this version of it");
         } else if (services.lanes().loops().isEmpty()) {
             refuse(in, "this server is not a gateway: connect to one that is");
-        } else if (!admissions.admitClient(channel)) {
+        } else if (!quota.admitClient(channel)) {
             refuse(in, "this gateway has as many clients as its limits.connections allows");
         } else if (first == HTTP_GET) {
             WebSocketMessages.addTo(pipeline, watchdog, services.anyOrigin(), () -> startSession(Framing.NONE));

@@ -7,14 +7,14 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.CompletableFuture;
 
 /** A connection that only asks which run of a server is at its address. See {@link Runs}. */
-final class RollCall extends ChannelInboundHandlerAdapter {
+final class RunQuery extends ChannelInboundHandlerAdapter {
     /** Shorter than a sender waits for the answer to its greeting, which may be waiting for this. */
     private static final long PATIENCE_MICROS = Micros.ofSeconds(2);
 
     private final NettyMesh mesh;
     private final CompletableFuture<Long> answering = new CompletableFuture<>();
 
-    private RollCall(NettyMesh mesh) {
+    private RunQuery(NettyMesh mesh) {
         this.mesh = mesh;
     }
 
@@ -24,16 +24,16 @@ final class RollCall extends ChannelInboundHandlerAdapter {
         if (address == null) {
             return CompletableFuture.completedFuture(Runs.NONE);
         }
-        var call = new RollCall(mesh);
+        var query = new RunQuery(mesh);
         var loop = mesh.loops().get(0);
-        mesh.dial(loop, address, mesh.greeting(server, Greeting.ROLL_CALL), call)
+        mesh.dial(loop, address, mesh.greeting(server, Greeting.RUN_QUERY), query)
                 .addListener(connected -> {
                     if (!connected.isSuccess()) {
-                        call.giveUp();
+                        query.giveUp();
                     }
                 });
-        loop.schedule(PATIENCE_MICROS, call::giveUp);
-        return call.answering;
+        loop.schedule(PATIENCE_MICROS, query::giveUp);
+        return query.answering;
     }
 
     private void giveUp() {

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that leaders have lately called hot, and where the shortcut to each would go. */
-final class HotKeys {
+final class HotKeyHints {
     private static final int MAX_KEYS = 64;
 
     private record Place(int share, Key key) {}

@@ -21,7 +21,7 @@ import java.util.TreeSet;
  * <p>Even the most complete log may lack a confirmed entry if a majority of the voters has dropped damaged data, as they
  * may be the very ones that held it. Then nobody wins until an operator accepts the loss.
  */
-final class Tally {
+final class Ballots {
     private final long round;
     private final Message.Ballot ballot;
     private final int term;
@@ -33,7 +33,7 @@ final class Tally {
     private final Map<Integer, Message.Vote> votes = new TreeMap<>();
     private final Set<Integer> incomplete = new TreeSet<>();
 
-    Tally(Context candidate, Message.Ballot ballot, int term, Members members, Map<Integer, Long> knownIncarnations) {
+    Ballots(Context candidate, Message.Ballot ballot, int term, Members members, Map<Integer, Long> knownIncarnations) {
         this.round = candidate.loop.random().nextLong();
         this.ballot = ballot;
         this.term = term;

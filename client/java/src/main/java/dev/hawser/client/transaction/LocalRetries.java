@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A turn holds off the process's own attempts as well, and those then ask for turns too. So where a process is its
  * own rival, turns are the last resort. They remain the cure for keys that a call only reads, which no line protects.
  */
-final class Patience {
+final class LocalRetries {
     /** Once may be chance. */
     private static final int STEADY_WAITS = 2;
 
@@ -20,7 +20,7 @@ final class Patience {
     private int steadyWaits;
     private boolean takesAnyKey;
 
-    Patience(ClientTuning tuning) {
+    LocalRetries(ClientTuning tuning) {
         this.tuning = tuning;
     }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * are on, and each loop stays connected to those that it might talk to. That also finds the connections which a restart
  * has killed, before a commit is lost in one.
  */
-final class Standby {
+final class SpareConnections {
     private static final int ENTRY_BYTES = 2 * Integer.BYTES;
 
     private record Log(NettyLoop loop, Sender sender) {}
@@ -27,7 +27,7 @@ final class Standby {
     private final NettyMesh mesh;
     private volatile @Nullable Log log;
 
-    Standby(NettyMesh mesh) {
+    SpareConnections(NettyMesh mesh) {
         this.mesh = mesh;
     }
 

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What has gone wrong with sessions, for the log and for the messages of refusals. Any thread may read it. */
-final class Troubles {
+final class SessionFailures {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final long LOG_GAP_MICROS = Micros.ofSeconds(60);
 
@@ -17,7 +17,7 @@ final class Troubles {
     private volatile Problem latest;
     private long quietUntilMicros = Long.MIN_VALUE;
 
-    Troubles(List<String> addresses) {
+    SessionFailures(List<String> addresses) {
         latest = new Problem(Problem.Code.UNAVAILABLE, "None of " + addresses + " has answered yet.");
     }
 

@@ -10,20 +10,20 @@ import java.util.function.Consumer;
  * A Netty event loop that returns to its sockets and timers promptly.
  *
  * <p>Netty runs tasks for up to a second before it polls again, and reads the clock only after every 64th. Work that
- * yields by posting its next slice would so hold up every message. Here a turn runs the tasks that were waiting when it
+ * yields by posting its next slice would so hold up every message. Here one pass runs the tasks that were waiting when it
  * began, and goes on to their successors only for a short while.
  */
-final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
-    private static final long TURN_NANOS = 250_000;
+final class PromptEventLoop extends SingleThreadIoEventLoop {
+    private static final long PASS_NANOS = 250_000;
 
     private final Consumer<Throwable> onFailure;
 
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
     static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure) {
-        return new TurnTakingEventLoop(threads, onFailure);
+        return new PromptEventLoop(threads, onFailure);
     }
 
-    private TurnTakingEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
+    private PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
     }
@@ -36,7 +36,7 @@ final class TurnTakingEventLoop extends SingleThreadIoEventLoop {
         }
         int owed = pendingTasks();
         boolean ranAny = owed > 0;
-        while (owed-- > 0 || ticker().nanoTime() - startNanos < TURN_NANOS) {
+        while (owed-- > 0 || ticker().nanoTime() - startNanos < PASS_NANOS) {
             Runnable task = pollTask();
             if (task == null) {
                 break;

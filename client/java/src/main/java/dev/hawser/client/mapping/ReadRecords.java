@@ -16,23 +16,23 @@ import org.jspecify.annotations.Nullable;
  * <p>Millions of records may be read between two garbage collections, and nearly all then die at once. So the table is in many small
  * stripes, and each drops its dead only when it fills. No thread ever waits for more than one stripe's work. Any thread may use this.
  */
-final class Origins {
+final class ReadRecords {
     private static final int STRIPE_BITS = 8;
     private static final List<Stripe> STRIPES =
             Stream.generate(Stripe::new).limit(1 << STRIPE_BITS).toList();
 
-    private Origins() {}
+    private ReadRecords() {}
 
     /** Notes that a record was read, and from which fields if a part of them is hidden from it. */
     static void remember(Object record, byte @Nullable [] hiding) {
         int hash = System.identityHashCode(record);
-        stripeOf(hash).add(new Origin(record, hash, hiding));
+        stripeOf(hash).add(new Known(record, hash, hiding));
     }
 
     /** Returns the fields that this very instance was read from, or null unless a part of them is hidden from it. */
     static byte @Nullable [] hiddenFrom(Object record) {
-        Origin origin = find(record);
-        return origin == null ? null : origin.hiding;
+        Known known = find(record);
+        return known == null ? null : known.hiding;
     }
 
     /** Returns whether this very instance was read, and not built by the application. */
@@ -40,7 +40,7 @@ final class Origins {
         return find(record) != null;
     }
 
-    private static @Nullable Origin find(Object record) {
+    private static @Nullable Known find(Object record) {
         int hash = System.identityHashCode(record);
         return stripeOf(hash).find(record, hash);
     }
@@ -49,11 +49,11 @@ final class Origins {
         return STRIPES.get(hash & (STRIPES.size() - 1));
     }
 
-    private static final class Origin extends WeakReference<Object> {
+    private static final class Known extends WeakReference<Object> {
         final int hash;
         final byte @Nullable [] hiding;
 
-        Origin(Object record, int hash, byte @Nullable [] hiding) {
+        Known(Object record, int hash, byte @Nullable [] hiding) {
             super(record);
             this.hash = hash;
             this.hiding = hiding;
@@ -64,40 +64,40 @@ final class Origins {
     private static final class Stripe {
         private static final int LEAST_SLOTS = 16;
 
-        private @Nullable Origin[] slots = new Origin[LEAST_SLOTS];
+        private @Nullable Known[] slots = new Known[LEAST_SLOTS];
         private int count;
 
-        synchronized void add(Origin origin) {
+        synchronized void add(Known known) {
             if (2 * count >= slots.length) {
                 dropTheDead();
             }
-            place(origin);
+            place(known);
         }
 
-        synchronized @Nullable Origin find(Object record, int hash) {
+        synchronized @Nullable Known find(Object record, int hash) {
             for (int slot = firstSlot(hash); ; slot = nextSlot(slot)) {
-                Origin origin = slots[slot];
-                if (origin == null || (origin.hash == hash && origin.refersTo(record))) {
-                    return origin;
+                Known known = slots[slot];
+                if (known == null || (known.hash == hash && known.refersTo(record))) {
+                    return known;
                 }
             }
         }
 
         private void dropTheDead() {
-            List<Origin> alive = Arrays.stream(slots)
-                    .filter(origin -> origin != null && !origin.refersTo(null))
+            List<Known> alive = Arrays.stream(slots)
+                    .filter(known -> known != null && !known.refersTo(null))
                     .toList();
-            slots = new Origin[Math.max(LEAST_SLOTS, 4 * Integer.highestOneBit(alive.size() * 3 / 2))];
+            slots = new Known[Math.max(LEAST_SLOTS, 4 * Integer.highestOneBit(alive.size() * 3 / 2))];
             count = 0;
             alive.forEach(this::place);
         }
 
-        private void place(Origin origin) {
-            int slot = firstSlot(origin.hash);
+        private void place(Known known) {
+            int slot = firstSlot(known.hash);
             while (slots[slot] != null) {
                 slot = nextSlot(slot);
             }
-            slots[slot] = origin;
+            slots[slot] = known;
             count++;
         }
 

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * A leader's commands on their way into the log. They are cut into entries, and only a window of entries is short of
  * being committed and synced, so that a large command never holds up the shared disk or a connection for long.
  */
-final class Proposals {
+final class CommandQueue {
     private static final int WINDOW_ENTRY_SIZES = 16;
 
     private final Raft raft;
@@ -26,7 +26,7 @@ final class Proposals {
     private long windowBytes;
     private int cutOffset;
 
-    Proposals(Raft raft, ReplicationSettings settings) {
+    CommandQueue(Raft raft, ReplicationSettings settings) {
         this.raft = raft;
         this.entryBytes = settings.entryBytes();
         // A full log is emptied by a checkpoint, which needs commits, which may need entries that open new terms.

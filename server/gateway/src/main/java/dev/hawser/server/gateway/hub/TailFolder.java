@@ -12,13 +12,13 @@ import java.util.Deque;
  * Moves old entries from tails into bases, a slice at a time, so that feeds never wait long behind it. A share is
  * folded in batches because each new base copies the nodes of the tree that it touches.
  */
-final class Folder {
+final class TailFolder {
     private static final int CHANGES_PER_SLICE = 32;
 
     private final Loop loop;
     private final Deque<Fold> folds = new ArrayDeque<>();
 
-    Folder(Loop loop) {
+    TailFolder(Loop loop) {
         this.loop = loop;
     }
 

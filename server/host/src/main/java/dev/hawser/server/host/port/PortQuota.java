@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts what the connections of one port take, so that no crowd of them can take it all. Any thread may call it. */
-final class Admissions {
+final class PortQuota {
     /** Past this the oldest stranger goes. Refusing the newest would let idle sockets lock the other servers out. */
     static final int MAX_STRANGERS = 2_048;
 
@@ -24,7 +24,7 @@ final class Admissions {
     private final Set<Channel> silentClients = new LinkedHashSet<>();
     private final AtomicIntegerArray loadByLane;
 
-    Admissions(int maxClients, int lanes) {
+    PortQuota(int maxClients, int lanes) {
         this.maxClients = maxClients;
         this.loadByLane = new AtomicIntegerArray(lanes);
     }
