@@ -96,6 +96,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.requests.onReply(message);
       case 'groups':
         return this.#shortcuts.onGroups(message, this.views.sessionShares().values());
+      case 'moved':
+        return this.#onMoved(message);
       case 'pulse':
         return this.#outages.onPulse(message);
       case 'hotKey':
@@ -117,6 +119,14 @@ export class Engine implements ConnectionListener, ShortcutListener {
       default:
         return this.requests.onReply(message);
     }
+  }
+
+  #onMoved({ share, group }: { share: number; group: number }): void {
+    const inSession = new Set(this.views.sessionShares().values());
+    const { movedTo } = this.calls;
+    for (const known of movedTo.keys()) if (!inSession.has(known)) movedTo.delete(known);
+    movedTo.set(share, group);
+    this.#shortcuts.onGroups({ kind: 'groups', shares: [share], groups: [group] }, inSession);
   }
 
   onShortcutAnswer(answer: ShortcutAnswer): void {

@@ -53,6 +53,11 @@ const toGateway: ToGateway[] = [
   { kind: 'listShares', request: 2, prefix: 'yard/' },
   { kind: 'submit', attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts } },
   {
+    kind: 'submit',
+    attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts },
+    groups: [0, 300],
+  },
+  {
     kind: 'askTurn',
     id,
     turn: 2,
@@ -86,6 +91,7 @@ const toGateway: ToGateway[] = [
 const toProcess: ToProcess[] = [
   { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'] },
   { kind: 'groups', shares: [7, 300], groups: [2, 1] },
+  { kind: 'moved', share: 300, group: 2 },
   { kind: 'turnIsNext' },
   { kind: 'excerpt', runs: [{ share: 300, through: time, entries: expect.any(Uint8Array) }] },
   { kind: 'goodbye', problem },
@@ -112,7 +118,8 @@ const toProcess: ToProcess[] = [
 ];
 
 test('every message to a gateway has the bytes that Java gives it', () => {
-  const encoded = toGateway.map((message) => [message.kind, Buffer.from(encode(message)).toString('hex')]);
+  const nameOf = (message: ToGateway) => ('groups' in message ? 'submitOnAMovedShare' : message.kind);
+  const encoded = toGateway.map((message) => [nameOf(message), Buffer.from(encode(message)).toString('hex')]);
   expect(Object.fromEntries(encoded)).toEqual(vectors.toGateway);
 });
 

@@ -18,7 +18,7 @@ const BUSY_PATIENCE_TICKS = 2;
 const MAX_HELD_BYTES = 8 << 20;
 
 export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
-export type ShortcutAnswer = Incoming<'committed' | 'denied' | 'refused' | 'turnGranted' | 'hotKey'>;
+export type ShortcutAnswer = Incoming<'committed' | 'denied' | 'refused' | 'turnGranted' | 'hotKey' | 'moved'>;
 
 /** A grant, and the view that it needs. */
 interface WaitingGrant {
@@ -190,6 +190,7 @@ export class Shortcut {
       case 'committed':
       case 'denied':
       case 'refused':
+      case 'moved':
       case 'hotKey':
         return around.onAnswer(message);
     }

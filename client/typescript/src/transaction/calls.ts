@@ -48,6 +48,8 @@ export class Calls {
   readonly admission = new Admission(() => this.#isLongWithoutNews(performance.now() - this.#viewMoved.atMs));
   readonly lines = new Lines(this.admission);
   readonly places = new KeptPlaces();
+  /** By share, the group to which a gateway has last said that it has moved. */
+  readonly movedTo = new Map<number, number>();
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();

@@ -18,7 +18,7 @@ export type ToGateway =
   | { kind: 'hello'; cluster: bigint; token: string; view: number; shares: readonly number[]; isShortcut?: boolean }
   | { kind: 'close'; share: number }
   | { kind: 'setAside'; shares: readonly number[] }
-  | { kind: 'submit'; attempt: Attempt }
+  | { kind: 'submit'; attempt: Attempt; groups?: number[] }
   | {
       kind: 'askTurn';
       id: TransactionId;
@@ -72,7 +72,8 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'listShares':
       return out.byte(4).varint(message.request).string(message.prefix);
     case 'submit':
-      return writeAttempt(out.byte(5), message.attempt);
+      if (!message.groups?.some((group) => group !== 0)) return writeAttempt(out.byte(5), message.attempt);
+      return writeAttempt(out.byte(34), message.attempt).list(message.groups, (to, group) => to.varint(group));
     case 'askTurn':
       writeId(out.byte(6), message.id).varint(message.turn).bigVarint(message.rank).varint(message.leaseMicros);
       out.varint(message.longMicros);

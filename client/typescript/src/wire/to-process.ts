@@ -27,6 +27,7 @@ const DENIALS = [
   'impossibleTime',
   'tooMuchWork',
   'clusterFull',
+  'moved',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
 const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;
@@ -51,6 +52,7 @@ export type ToProcess =
   | { kind: 'shareNames'; request: number; names: string[] }
   | { kind: 'framePart'; share: number; content: (typeof CONTENTS)[number]; data: Uint8Array }
   | { kind: 'groups'; shares: number[]; groups: number[] }
+  | { kind: 'moved'; share: number; group: number }
   | { kind: 'fragment'; data: Uint8Array }
   | { kind: 'askReceipt' }
   | { kind: 'turnIsNext' }
@@ -151,6 +153,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'hotKey', share: input.varint(), key: input.key(), gateway: readString(input) };
     case 22:
       return { kind: 'groups', shares: input.list(readInt), groups: input.list(readInt) };
+    case 34:
+      return { kind: 'moved', share: readInt(input), group: readInt(input) };
     case 20:
       return { kind: 'turnIsNext' };
     case 21:

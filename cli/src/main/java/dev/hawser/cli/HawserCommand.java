@@ -5,6 +5,7 @@ import dev.hawser.HawserException;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
+import dev.hawser.cli.admin.MoveCommand;
 import dev.hawser.cli.admin.RemoveCommand;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.backup.BackupCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             RemoveCommand.class,
             GrowCommand.class,
+            MoveCommand.class,
             ForceRejoinCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

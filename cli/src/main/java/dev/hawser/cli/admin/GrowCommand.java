@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
         name = "grow",
         header = "Add groups, which take the shares created from now on.",
         description =
-                "Existing shares stay in their groups, and groups cannot be removed. To add a server, just start it.")
+                "Existing shares stay in their groups until they are moved, and groups cannot be removed. To add a server, just start it.")
 public final class GrowCommand extends ChangeCommand {
     @Option(
             names = "--groups",

@@ -31,6 +31,7 @@ final class StatusText {
         return text.toString()
                 + servers(status)
                 + groups(status)
+                + movingShares(status)
                 + inDoubt(status)
                 + hottest(status)
                 + slowHolders(status)
@@ -118,6 +119,14 @@ final class StatusText {
             return "unavailable: " + String.join(", ", named) + (group.shares() > named.size() ? ", ..." : "");
         }
         return group.moving() ? "moving to " + group.wanted() : "";
+    }
+
+    private static Table movingShares(ClusterStatus status) {
+        var table = new Table("MOVING SHARE", "FROM GROUP", "TO GROUP");
+        status.movingShares()
+                .forEach(move -> table.add(
+                        move.share(), move.from(), move.to() + (move.callingOff() ? " (being called off)" : "")));
+        return table;
     }
 
     private static Table inDoubt(ClusterStatus status) {

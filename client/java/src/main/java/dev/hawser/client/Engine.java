@@ -131,6 +131,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             shortcuts.onView();
         } else if (message instanceof ToProcess.Groups groups) {
             views.onGroups(groups);
+        } else if (message instanceof ToProcess.Moved moved) {
+            views.onMoved(moved);
         } else if (message instanceof ToProcess.Excerpt excerpt) {
             shortcuts.onExcerpt(excerpt);
         } else if (message instanceof ToProcess.Committed committed) {

@@ -125,6 +125,11 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public @Nullable ShareEntry share(int id) {
+        return control.copy().shares().get(id);
+    }
+
+    @Override
     public void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer) {
         control.loop().execute(() -> finder.find(names, create, answer.on(loop)));
     }

@@ -5,6 +5,8 @@ import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.directory.group.DirectoryMachine;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
@@ -18,6 +20,7 @@ import dev.hawser.server.placement.Tenant;
 import dev.hawser.server.store.GroupReport;
 import dev.hawser.server.store.StoreGroup;
 import dev.hawser.server.store.StoreSettings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes what lives on each replica: the directory on group 0, and a store on every other. */
@@ -72,6 +75,11 @@ record Tenants(
         @Override
         public GroupReport report() {
             return store.report();
+        }
+
+        @Override
+        public List<ShareEntry> pursueMoves(Shares shares) {
+            return store.pursueMoves(shares);
         }
 
         @Override

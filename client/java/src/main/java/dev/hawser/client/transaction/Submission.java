@@ -59,7 +59,7 @@ final class Submission {
                             .formatted(attempt.itemCount(), Attempt.MAX_ITEMS));
         }
         var out = new ByteWriter(512);
-        new ToGateway.Submit(attempt).write(out);
+        new ToGateway.Submit(attempt, groupsOfMovedShares()).write(out);
         if (out.size() > Attempt.MAX_BYTES) {
             throw new Unsendable(
                     RefusalReason.TOO_LARGE,
@@ -67,6 +67,16 @@ final class Submission {
                             .formatted(out.size(), Attempt.MAX_BYTES));
         }
         message = out.toArray();
+    }
+
+    /** The groups are part of the message, so that every copy of the attempt goes to the same ones, whichever gateway passes it on. */
+    private List<Integer> groupsOfMovedShares() {
+        for (ShareHandle share : shares) {
+            if (share.movedTo() != 0) {
+                return shares.stream().map(ShareHandle::movedTo).toList();
+            }
+        }
+        return List.of();
     }
 
     boolean touchesNothing() {

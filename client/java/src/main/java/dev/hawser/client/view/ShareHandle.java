@@ -8,6 +8,7 @@ public final class ShareHandle {
     private final int id;
     private final String name;
     private volatile boolean closed;
+    private volatile int movedTo;
 
     /** How many {@link CountedShare}s are open. Guarded by the lock of {@link Views}. */
     long users;
@@ -27,6 +28,15 @@ public final class ShareHandle {
 
     public boolean isClosed() {
         return closed;
+    }
+
+    /** Returns the group to which a gateway has last said that the share has moved, or 0 if none has. */
+    public int movedTo() {
+        return movedTo;
+    }
+
+    void markMovedTo(int group) {
+        movedTo = group;
     }
 
     void markClosed() {

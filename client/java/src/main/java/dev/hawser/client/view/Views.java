@@ -275,6 +275,14 @@ public final class Views {
         }
     }
 
+    public void onMoved(ToProcess.Moved moved) {
+        LiveShare share = byId.get(moved.share());
+        if (share != null) {
+            share.group = moved.group();
+            share.handle.markMovedTo(moved.group());
+        }
+    }
+
     /** Returns the ids of those of some shares that are open, and of the other open shares in their groups. */
     List<Integer> withTheirGroups(List<Integer> ids) {
         List<Integer> groups = ids.stream()

@@ -34,7 +34,9 @@ public record Denial(Reason reason, int share, Key key) {
         /** Its places in lists, its patches or its guards would rewrite or search more than one commit may. */
         TOO_MUCH_WORK(false),
         /** It would grow the data, and some server's heap has no room for more. */
-        CLUSTER_FULL(false);
+        CLUSTER_FULL(false),
+        /** One of its shares is not in the group that it named, or has yet to arrive there. */
+        MOVED(true);
 
         private final boolean worthRetrying;
 

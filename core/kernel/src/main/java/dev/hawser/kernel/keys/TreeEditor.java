@@ -14,7 +14,7 @@ public final class TreeEditor<V> extends OrderedMap<V> {
     private int size;
 
     public TreeEditor() {
-        this(Node.EMPTY, 0);
+        this(Node.EMPTY, 0, value -> 0);
     }
 
     /** Makes a map whose values have times, for {@link #firstAfter}. A key's time must not fall while it is present. */
@@ -23,8 +23,8 @@ public final class TreeEditor<V> extends OrderedMap<V> {
         root = Node.EMPTY;
     }
 
-    TreeEditor(Node root, int size) {
-        this.timeOf = value -> 0;
+    TreeEditor(Node root, int size, ToLongFunction<V> timeOf) {
+        this.timeOf = timeOf;
         this.root = root;
         this.size = size;
     }

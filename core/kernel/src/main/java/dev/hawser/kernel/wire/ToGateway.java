@@ -110,11 +110,24 @@ public sealed interface ToGateway extends Message {
         }
     }
 
-    /** Asks for a commit. It is answered with {@code Committed}, {@code Denied} or {@code Refused}. */
-    record Submit(Attempt attempt) implements ToGateway {
+    /**
+     * Asks for a commit. It is answered with {@code Committed}, {@code Denied} or {@code Refused}.
+     *
+     * @param groups for each part, the group that the last {@code Moved} has named for its share, or 0 for the group in which the share was
+     *     created. An empty list stands for zeros. Every copy of an attempt must have the same list
+     */
+    record Submit(Attempt attempt, List<Integer> groups) implements ToGateway {
+        /** Submits an attempt none of whose shares has moved. */
+        public Submit(Attempt attempt) {
+            this(attempt, List.of());
+        }
+
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(5));
+            attempt.write(out.writeByte(groups.isEmpty() ? 5 : 34));
+            if (!groups.isEmpty()) {
+                out.writeInts(groups);
+            }
         }
     }
 
@@ -280,6 +293,7 @@ public sealed interface ToGateway extends Message {
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
             case 5 -> new Submit(Attempt.read(in));
+            case 34 -> new Submit(Attempt.read(in), in.readList(ByteReader::readInt));
             case 6 ->
                 new AskTurn(
                         TxId.read(in),

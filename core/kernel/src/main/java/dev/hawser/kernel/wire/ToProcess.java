@@ -53,6 +53,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Says that one of the session's shares has moved, and to which group. Attempts that begin from now on should name that group. */
+    record Moved(int share, int group) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(34).writeVarint(share).writeVarint(group);
+        }
+    }
+
     /** Says which group each of some of the session's shares is in. It comes after {@code Opened}, and no promise rests on it. */
     record Groups(List<Integer> shares, List<Integer> groups) implements ToProcess {
         @Override
@@ -286,6 +294,7 @@ public sealed interface ToProcess extends Message {
             case 17 -> new Adopted(in.readInt());
             case 18 -> new Closing();
             case 19 -> new Referral(in.readList(ByteReader::readString));
+            case 34 -> new Moved(in.readInt(), in.readInt());
             case 22 -> new Groups(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
             case 20 -> new TurnIsNext();
             case 21 ->

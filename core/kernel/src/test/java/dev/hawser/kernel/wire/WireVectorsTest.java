@@ -67,7 +67,10 @@ class WireVectorsTest {
     }
 
     private static List<Class<?>> kindsOf(Map<String, Message> messages) {
-        return messages.values().stream().<Class<?>>map(Message::getClass).toList();
+        return messages.values().stream()
+                .<Class<?>>map(Message::getClass)
+                .distinct()
+                .toList();
     }
 
     private static Map<String, Message> toGateway() {
@@ -83,6 +86,7 @@ class WireVectorsTest {
         messages.put("reopen", new ToGateway.Reopen(7, List.of("a"), List.of(300L)));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
+        messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
         messages.put("resolve", new ToGateway.Resolve(3, ID));
@@ -133,6 +137,7 @@ class WireVectorsTest {
         Map<String, Message> messages = new LinkedHashMap<>();
         messages.put("welcome", new ToProcess.Welcome(-42, 3, TIME, List.of("127.0.0.1:7400")));
         messages.put("groups", new ToProcess.Groups(List.of(7, 300), List.of(2, 1)));
+        messages.put("moved", new ToProcess.Moved(300, 2));
         messages.put("turnIsNext", new ToProcess.TurnIsNext());
         messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));
         messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));

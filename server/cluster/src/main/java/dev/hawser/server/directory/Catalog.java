@@ -33,6 +33,9 @@ public interface Catalog extends Roster {
     @Nullable
     ShareEntry share(String name);
 
+    @Nullable
+    ShareEntry share(int id);
+
     /**
      * Finds shares, in the order of their names. Those in this server's copy need no other server. It fails with
      * {@code NO_SUCH_SHARE}, or with {@code INVALID} for a bad name or too many shares.

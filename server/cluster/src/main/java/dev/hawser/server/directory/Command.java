@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Provenance.Phase;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import java.util.List;
@@ -241,6 +242,55 @@ public sealed interface Command extends Message {
         }
     }
 
+    /**
+     * Starts to move a share, unless it is no longer in the group that the move was planned from. The two groups' leaders then carry
+     * the move out. Moving a share to its own group calls off the move that is under way.
+     */
+    record MoveShare(int share, int from, int to) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            ShareEntry entry = directory.shares().get(share);
+            int groups = state.layout().groupCount();
+            Refusal.unless(to >= 1 && to <= groups, "shares live in groups 1 to %d", groups);
+            if (entry == null || entry.deleting()) {
+                throw new Refusal(Problem.Code.NO_SUCH_SHARE, "the share has been deleted");
+            }
+            if (entry.group() != from || entry.movingTo() == to || (from == to && !entry.isMoving())) {
+                return state;
+            }
+            Refusal.unless(
+                    from == to || !entry.isMoving(),
+                    "'%s' is still moving to group %d",
+                    entry.name(),
+                    entry.movingTo());
+            ShareEntry next = from == to ? entry.moving(entry.movingTo(), true) : entry.moving(to, false);
+            return state.with(directory.with(directory.shares().with(next)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(13).writeVarint(share).writeVarint(from).writeVarint(to);
+        }
+    }
+
+    /** A group's leader says that this move has left the share with its group: it has arrived, or has been called off. */
+    record EndMove(int share, int move, int group) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            ShareEntry entry = directory.shares().get(share);
+            return entry != null && entry.isMoving() && entry.moves() + 1 == move
+                    ? state.with(directory.with(directory.shares().with(entry.afterMove(group))))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(14).writeVarint(share).writeVarint(move).writeVarint(group);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -256,6 +306,8 @@ public sealed interface Command extends Message {
             case 10 -> new Release(in.readInt(), in.readInt());
             case 11 -> new BeginRestore(in.readLong(), in.readVarint());
             case 12 -> new FinishRestore(in.readLong());
+            case 13 -> new MoveShare(in.readInt(), in.readInt(), in.readInt());
+            case 14 -> new EndMove(in.readInt(), in.readInt(), in.readInt());
             case 20 -> new BeginDelete(in.readInt());
             case 21 -> new FinishDelete(in.readInt());
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);

@@ -9,15 +9,45 @@ import dev.hawser.kernel.bytes.ByteWriter;
  * @param id is never given to another share, so nothing that was meant for a deleted share can reach a later one
  * @param generation tells the share from others that have had its name, and is higher for later ones. References hold it, as unlike the id
  *     it survives a restore
+ * @param firstGroup the group in which it was created
+ * @param moves how many of its moves have ended, those that were called off included. The one under way has the next number
+ * @param movingTo the group to which it is moving, or 0
+ * @param callingOff whether the move under way is to be called off, if it is not too late for that
  * @param deleting whether its deletion has begun. It keeps its name until its group has logged that
  */
-public record ShareEntry(int id, String name, long generation, int group, boolean deleting) {
+public record ShareEntry(
+        int id,
+        String name,
+        long generation,
+        int group,
+        int firstGroup,
+        int moves,
+        int movingTo,
+        boolean callingOff,
+        boolean deleting) {
     public ShareEntry(int id, String name, int group) {
         this(id, name, 0, group, false);
     }
 
+    /** Makes the entry of a share that has never moved. */
+    public ShareEntry(int id, String name, long generation, int group, boolean deleting) {
+        this(id, name, generation, group, group, 0, 0, false, deleting);
+    }
+
+    public boolean isMoving() {
+        return movingTo != 0;
+    }
+
+    ShareEntry moving(int to, boolean calledOff) {
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting);
+    }
+
+    ShareEntry afterMove(int to) {
+        return new ShareEntry(id, name, generation, to, firstGroup, moves + 1, 0, false, deleting);
+    }
+
     ShareEntry beingDeleted() {
-        return new ShareEntry(id, name, generation, group, true);
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, true);
     }
 
     void write(ByteWriter out) {
@@ -25,11 +55,24 @@ public record ShareEntry(int id, String name, long generation, int group, boolea
                 .writeString(name)
                 .writeVarint(generation)
                 .writeVarint(group)
+                .writeVarint(firstGroup)
+                .writeVarint(moves)
+                .writeVarint(movingTo)
+                .writeBoolean(callingOff)
                 .writeBoolean(deleting);
     }
 
     static ShareEntry read(ByteReader in) {
-        var share = new ShareEntry(in.readInt(), in.readString(), in.readVarint(), in.readInt(), in.readBoolean());
+        var share = new ShareEntry(
+                in.readInt(),
+                in.readString(),
+                in.readVarint(),
+                in.readInt(),
+                in.readInt(),
+                in.readInt(),
+                in.readInt(),
+                in.readBoolean(),
+                in.readBoolean());
         ByteReader.require(share.name.length() <= Shares.MAX_NAME_BYTES, "a share's name is too long");
         return share;
     }

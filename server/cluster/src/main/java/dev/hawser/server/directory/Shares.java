@@ -43,6 +43,8 @@ public final class Shares {
     /** By row. They are worked out when first asked for, as most versions are never asked. */
     private volatile int @Nullable [] ranks;
 
+    private volatile @Nullable List<ShareEntry> moving;
+
     private Shares(
             long revision, IdRanges deleted, List<Row> rows, Tree<ShareEntry> byName, Tree<ShareEntry> byNaturalKey) {
         this.revision = revision;
@@ -131,6 +133,16 @@ public final class Shares {
     /** Returns all shares, by id. */
     public Stream<ShareEntry> stream() {
         return rows.stream().map(Row::share);
+    }
+
+    /** Returns the shares that are moving, by id. Every leader keeps asking, so a revision looks for them only once. */
+    public List<ShareEntry> moving() {
+        List<ShareEntry> known = moving;
+        if (known == null) {
+            known = stream().filter(ShareEntry::isMoving).toList();
+            moving = known;
+        }
+        return known;
     }
 
     /** Returns the shares of one group, by id. */

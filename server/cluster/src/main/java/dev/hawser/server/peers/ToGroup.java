@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.server.shares.SharePiece;
 import java.util.List;
 
 /**
@@ -164,16 +165,66 @@ public sealed interface ToGroup extends Message {
      * leader forgets a copy that is not asked for during ten seconds, and ignores requests for one that it lacks.
      *
      * @param copy a random number that names this copy
+     * @param move the move that has brought the share to this group, as far as the hub knows, or 0. If there has been a later one, the
+     *     answer is {@code Elsewhere}
      * @param minIndex the copy must be from this index of the feed or later
+     * @param sinceArrival whether the hub has the share up to its seal, and wants only its entries from there up to that index. The answer
+     *     is then {@code Missed}, or {@code Elsewhere} if the leader no longer has them
      */
-    record AskCopy(long copy, int share, long minIndex, int chunk) implements ToGroup {
+    record AskCopy(long copy, int share, int move, long minIndex, int chunk, boolean sinceArrival) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(10)
                     .writeLong(copy)
                     .writeVarint(share)
+                    .writeVarint(move)
                     .writeVarint(minIndex)
-                    .writeVarint(chunk);
+                    .writeVarint(chunk)
+                    .writeBoolean(sinceArrival);
+        }
+    }
+
+    /**
+     * Stands in for the {@code Validate} of an attempt that names a group which its share is not known to be in. The answer is the
+     * group's vote, which is a no unless another copy of the attempt has come first.
+     */
+    record Withdraw(int lane, AttemptId attempt) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(16).writeVarint(lane));
+        }
+    }
+
+    /**
+     * Asks the source of a move for a piece of a pass, which goes like the chunks of a copy. The answer is {@code Piece}.
+     *
+     * @param pass a random number that names the pass
+     * @param since the target has all that was written up to this time
+     * @param sealing whether the source should try to seal the share before it starts the pass
+     */
+    record AskPiece(long pass, int share, int move, int target, long since, int number, boolean sealing)
+            implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(17)
+                    .writeLong(pass)
+                    .writeVarint(share)
+                    .writeVarint(move)
+                    .writeVarint(target);
+            out.writeVarint(since).writeVarint(number).writeBoolean(sealing);
+        }
+    }
+
+    /**
+     * Answers {@code AskPiece}.
+     *
+     * @param index that of the source's log when the pass began. Pieces that differ in it are from different moments, as when two
+     *     leaders were asked
+     */
+    record Piece(long pass, long index, SharePiece piece) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            piece.write(out.writeByte(18).writeLong(pass).writeVarint(index));
         }
     }
 
@@ -208,11 +259,23 @@ public sealed interface ToGroup extends Message {
             case 7 -> new Follow(in.readVarint(), in.readBoolean(), FeedFilter.read(in));
             case 8 -> new Want(in.readInt(), in.readVarint());
             case 9 -> new AskLatest(in.readVarint());
-            case 10 -> new AskCopy(in.readLong(), in.readInt(), in.readVarint(), in.readInt());
+            case 10 ->
+                new AskCopy(in.readLong(), in.readInt(), in.readInt(), in.readVarint(), in.readInt(), in.readBoolean());
             case 11 -> new Aged(in.readVarint(), in.readVarint());
             case 12 -> new HolderWaited(in.readVarint());
             case 14 -> readDetour(in);
             case 15 -> new Fence(in.readInt(), TxId.read(in), in.readLong());
+            case 16 -> new Withdraw(in.readInt(), AttemptId.read(in));
+            case 17 ->
+                new AskPiece(
+                        in.readLong(),
+                        in.readInt(),
+                        in.readInt(),
+                        in.readInt(),
+                        in.readVarint(),
+                        in.readInt(),
+                        in.readBoolean());
+            case 18 -> new Piece(in.readLong(), in.readVarint(), SharePiece.read(in));
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
+import java.util.List;
 
 /** What leaders send to the part of a gateway that follows groups. All replicas would send the same entries. */
 public sealed interface ToHub extends Message {
@@ -15,8 +16,10 @@ public sealed interface ToHub extends Message {
      * @param closed for each share, nothing at or below its time will come in a later feed
      * @param entries pairs of a share (varint) and a {@code LogEntry}, in the order applied: they may lie above the
      *     closed time, and out of time order
+     * @param seals the shares that leave the group with this piece of the feed, after those entries
      */
-    record Feed(int group, long previousIndex, long index, long filter, ClosedTimes closed, Slice entries)
+    record Feed(
+            int group, long previousIndex, long index, long filter, ClosedTimes closed, Slice entries, List<Seal> seals)
             implements ToHub {
         @Override
         public void write(ByteWriter out) {
@@ -25,7 +28,7 @@ public sealed interface ToHub extends Message {
                     .writeVarint(previousIndex)
                     .writeVarint(index)
                     .writeLong(filter));
-            out.writeSlice(entries);
+            out.writeSlice(entries).writeList(seals, Seal::write);
         }
     }
 
@@ -75,6 +78,26 @@ public sealed interface ToHub extends Message {
         }
     }
 
+    /** Answers an {@code AskCopy} that wants the entries since a share's arrival. They are in the form of a feed's. */
+    record Missed(int group, long copy, Slice entries) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(8).writeVarint(group).writeLong(copy).writeSlice(entries);
+        }
+    }
+
+    /** Answers {@code AskCopy}: the hub must ask for a whole copy, from the group to which this move has taken the share. */
+    record Elsewhere(int group, long copy, int move, int holder) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(9)
+                    .writeVarint(group)
+                    .writeLong(copy)
+                    .writeVarint(move)
+                    .writeVarint(holder);
+        }
+    }
+
     /** Says that the group is alive and has heard {@code AskLatest}, but that the answer waits for a decision. */
     record Reached(int group, long round) implements ToHub {
         @Override
@@ -101,7 +124,8 @@ public sealed interface ToHub extends Message {
                         in.readVarint(),
                         in.readLong(),
                         ClosedTimes.read(in),
-                        in.readSlice());
+                        in.readSlice(),
+                        in.readList(Seal::read));
             case 2 -> new FeedStart(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint());
             case 4 ->
@@ -110,6 +134,8 @@ public sealed interface ToHub extends Message {
             case 5 -> new Reached(in.readInt(), in.readVarint());
             case 6 -> new Pledge(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             case 7 -> new FilterSet(in.readInt(), in.readLong());
+            case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());
+            case 9 -> new Elsewhere(in.readInt(), in.readLong(), in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

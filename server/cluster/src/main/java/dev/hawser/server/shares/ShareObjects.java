@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,11 +145,25 @@ public final class ShareObjects {
 
     /** Adds a chunk that {@link ShareCopy#chunks} made. */
     public void load(ByteReader chunk) {
+        read(chunk, key -> {});
+    }
+
+    /** Takes a chunk of a later copy of the same share, whose objects and deletes replace what is here under their keys. */
+    public void overlay(ByteReader chunk) {
+        read(chunk, key -> {
+            Stored replaced = objects.remove(key);
+            heldBytes -= replaced == null ? 0 : heldBytes(key, replaced.object());
+            forgetDelete(key);
+        });
+    }
+
+    private void read(ByteReader chunk, Consumer<Key> makeRoom) {
         lastWrite = chunk.readVarint();
         horizon = chunk.readVarint();
         while (chunk.hasMore()) {
             Key key = Key.read(chunk);
             long time = chunk.readVarint();
+            makeRoom.accept(key);
             if (chunk.readBoolean()) {
                 objects.put(key, stored(key, time, chunk.readBytes()));
             } else {

@@ -74,7 +74,8 @@ final class ScriptedCatalog implements Catalog {
         return share.id() - 1;
     }
 
-    private @Nullable ShareEntry share(int id) {
+    @Override
+    public @Nullable ShareEntry share(int id) {
         return id >= 1 && id <= shares.size() ? shares.get(id - 1) : null;
     }
 

@@ -186,7 +186,8 @@ final class ScriptedLeader {
                                     sentIndex + 1,
                                     filter.number(),
                                     next.closed,
-                                    filter.applyTo(next.entries))
+                                    filter.applyTo(next.entries),
+                                    List.of())
                             : new ToHub.FeedStart(group, index, closed));
             sentIndex = next != null ? sentIndex + 1 : index;
         }

@@ -10,6 +10,7 @@ import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
@@ -65,6 +66,8 @@ public final class Admin {
                 submit(new Command.SetStanding(server, Standing.ACTIVE), "server " + server + " is active", answer);
             case "remove" ->
                 submit(new Command.SetStanding(server, Standing.LEAVING), "server " + server + " is leaving", answer);
+            case "move" ->
+                control.client().refresh(answer.after(fresh -> refusing(answer, () -> move(fresh, order, answer))));
             case "grow" -> grow(directory.layout(), order.groups(), answer);
             case "force-rejoin" ->
                 survey.gather(
@@ -82,6 +85,30 @@ public final class Admin {
         Map<String, Integer> groups = new TreeMap<>();
         directory.shares().withPrefix(prefix).forEach(share -> groups.put(share.name(), share.group()));
         return groups;
+    }
+
+    private void move(Directory fresh, Order order, Answer<Object> answer) {
+        Refusal.unless(order.share() != null && order.group() != null, "name a share, and the group to move it to");
+        String name = Objects.requireNonNull(order.share());
+        int to = Objects.requireNonNull(order.group());
+        ShareEntry share = fresh.shares().get(name);
+        if (share == null) {
+            throw new Refusal(Problem.Code.NO_SUCH_SHARE, "there is no share '" + name + "'");
+        }
+        control.client()
+                .submit(
+                        new Command.MoveShare(share.id(), share.group(), to),
+                        answer.after(next -> answer.accept(new Order.Done(describe(
+                                Objects.requireNonNullElse(next.shares().get(share.id()), share))))));
+    }
+
+    private static String describe(ShareEntry share) {
+        if (share.callingOff()) {
+            return "'%s' stays in group %d, unless it has left already".formatted(share.name(), share.group());
+        }
+        return share.isMoving()
+                ? "'%s' is moving from group %d to group %d".formatted(share.name(), share.group(), share.movingTo())
+                : "'%s' is in group %d".formatted(share.name(), share.group());
     }
 
     /** A new group starts only once all its founders are up, and until it has, no id can be resolved. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster the cluster's id, in hexadecimal
  * @param problems what needs attention, each with what to do; empty when all is well
- * @param settled whether every replica and every leader is where the directory wants it
+ * @param settled whether every replica, leader and share is where the directory wants it
  */
 public record ClusterStatus(
         String cluster,
@@ -24,6 +24,7 @@ public record ClusterStatus(
         boolean settled,
         List<ServerStatus> servers,
         List<GroupStatus> groups,
+        List<MovingShare> movingShares,
         List<CommitInDoubt> inDoubt,
         List<HotObject> hottest,
         List<SlowHolder> slowHolders,
@@ -87,6 +88,9 @@ public record ClusterStatus(
         /** Its server did not answer, or has not started it. */
         DOWN
     }
+
+    /** A share that is on its way to another group. */
+    public record MovingShare(String share, int from, int to, boolean callingOff) {}
 
     /** An attempt that a group has prepared, and has had no decision on for a while. */
     public record CommitInDoubt(String id, int heldBy, List<Integer> groups, long ageMicros, boolean parked) {}

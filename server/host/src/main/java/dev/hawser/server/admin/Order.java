@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups how many groups there should be
  * @param backup the number that names a backup, and {@code time} is the time of its cut
  * @param prefix what the names of some shares start with, or null for all
+ * @param share the name of one share
  */
 public record Order(
         int server,
@@ -16,21 +17,26 @@ public record Order(
         int groups,
         long backup,
         long time,
-        @Nullable String prefix) {
+        @Nullable String prefix,
+        @Nullable String share) {
     public static Order forServer(int server) {
-        return new Order(server, null, 0, 0, 0, null);
+        return new Order(server, null, 0, 0, 0, null, null);
     }
 
     public static Order forGroup(@Nullable Integer group) {
-        return new Order(0, group, 0, 0, 0, null);
+        return new Order(0, group, 0, 0, 0, null, null);
     }
 
     public static Order forGroups(int groups) {
-        return new Order(0, null, groups, 0, 0, null);
+        return new Order(0, null, groups, 0, 0, null, null);
+    }
+
+    public static Order forMove(String share, int group) {
+        return new Order(0, group, 0, 0, 0, null, share);
     }
 
     public static Order forBackup(long backup, long time) {
-        return new Order(0, null, 0, backup, time, null);
+        return new Order(0, null, 0, backup, time, null, null);
     }
 
     /** The result of every command but {@code status} and {@code locate}. */

@@ -60,6 +60,10 @@ final class StatusDigest {
                 isSettled(),
                 layout.members().stream().map(this::describe).toList(),
                 groups.stream().map(group -> group.status(directory.shares())).toList(),
+                directory.shares().moving().stream()
+                        .map(share -> new ClusterStatus.MovingShare(
+                                share.name(), share.group(), share.movingTo(), share.callingOff()))
+                        .toList(),
                 inDoubt(),
                 hottest(),
                 slowHolders(),
@@ -74,6 +78,7 @@ final class StatusDigest {
                 .anyMatch(server ->
                         groups.stream().anyMatch(group -> group.entry.leaving().contains(server.id())));
         return !discarding
+                && directory.shares().moving().isEmpty()
                 && groups.stream().allMatch(GroupView::isSettled)
                 && Planner.next(directory.layout(), replies::containsKey, replies::containsKey, isSlow)
                         .isEmpty();

@@ -5,17 +5,21 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Paths;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Looks after one running replica, on that replica's loop. While it leads, the steward moves the group towards the
- * voters and the leader that the directory wants.
+ * voters and the leader that the directory wants, and has it take its part in the moves of shares.
  */
 final class Steward {
     private static final int HAND_OVER_PAUSE_TICKS = 30;
@@ -31,6 +35,7 @@ final class Steward {
     private final Timer timer;
     private final SingleFlight checking = new SingleFlight();
     private final SingleFlight settling = new SingleFlight();
+    private final Set<Command.EndMove> ending = new HashSet<>();
     private long nextHandOverMicros;
     private int handOvers;
     private boolean stopping;
@@ -89,6 +94,7 @@ final class Steward {
             }
             return;
         }
+        tenant.pursueMoves(directory.shares()).forEach(this::endMove);
         GroupEntry entry = directory.layout().group(group);
         if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
@@ -96,6 +102,14 @@ final class Steward {
         }
         if (loop.nowMicros() >= nextHandOverMicros) {
             considerHandOver(status, directory.layout(), entry);
+        }
+    }
+
+    private void endMove(ShareEntry share) {
+        var end = new Command.EndMove(share.id(), share.moves() + 1, group);
+        if (ending.add(end)) {
+            Answer<Directory> answer = Answer.of(directory -> ending.remove(end), problem -> ending.remove(end));
+            control.loop().execute(() -> control.client().submit(end, answer.on(loop)));
         }
     }
 

@@ -4,7 +4,10 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.store.GroupReport;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What lives on a replica: the store's state machine, or the directory's. It is used on the replica's loop. */
@@ -16,6 +19,11 @@ public interface Tenant {
     /** Returns what the store has to say of the group, or null for the directory's. */
     @Nullable
     GroupReport report();
+
+    /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
+    default List<ShareEntry> pursueMoves(Shares shares) {
+        return List.of();
+    }
 
     void close();
 

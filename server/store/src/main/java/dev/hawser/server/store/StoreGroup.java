@@ -8,6 +8,8 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
@@ -93,6 +95,11 @@ public final class StoreGroup {
                         gauge.periodMicros(),
                         () -> context.sendToGroup(context.group(), gauge.sample(context.nowMicros(), state.settled())));
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
+    }
+
+    /** See {@link Leader#pursueMoves}. A replica that does not lead does nothing. */
+    public List<ShareEntry> pursueMoves(Shares shares) {
+        return leader == null ? List.of() : leader.pursueMoves(shares);
     }
 
     public GroupReport report() {

@@ -2,13 +2,14 @@ package dev.hawser.simulation.acts;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.faults.Mover;
 import dev.hawser.simulation.faults.Nemesis;
 import dev.hawser.simulation.faults.Operator;
 import dev.hawser.simulation.workload.Crowd;
 import dev.hawser.simulation.workload.Mix;
 import dev.hawser.simulation.world.Dice;
 
-/** Random applications run through random faults, at times while an operator changes the cluster. Then it must recover. */
+/** Random applications run through random faults, at times while operators change the cluster and move shares. Then it must recover. */
 public final class Turmoil {
     private final Stage stage;
     private final Dice dice;
@@ -39,12 +40,18 @@ public final class Turmoil {
         }
         Operator operator = dice.chance(0.1) ? new Operator(cluster, dice.fork(), false, stage::planShares) : null;
         var nemesis = new Nemesis(cluster, crowd, dice.fork(), () -> operator != null && !operator.isDone());
+        Mover mover = cluster.shape().groups() > 1 && dice.chance(0.5)
+                ? new Mover(cluster, stage.firstShares(), dice.fork())
+                : null;
         // A replica moves only to a server that has been up for five seconds.
         stage.timeline()
                 .runFor(dice.scaled(Micros.ofSeconds(2), Micros.ofSeconds(8))
                         + (operator == null ? 0 : Micros.ofSeconds(5)));
         nemesis.heal();
         crowd.stop();
+        if (mover != null) {
+            mover.stop();
+        }
         if (absurd) {
             // Only progress may rest on the tunables, and it is about to be demanded.
             cluster.restartWithAbsurdTunings(false);
@@ -53,6 +60,10 @@ public final class Turmoil {
             operator.finish();
         }
         new Recovery(stage).play(crowd.clients());
+        if (mover != null) {
+            // The later acts count on a share in each group.
+            mover.putBack(stage::groupOf);
+        }
         crowd.clients().forEach(client -> client.hawser().close());
         return nemesis.strikes();
     }

@@ -9,6 +9,7 @@ import dev.hawser.server.ServerSettings;
 import dev.hawser.server.World;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Usage;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.access.Authenticator;
@@ -84,6 +85,11 @@ public final class SimulatedServer {
 
     public boolean isReady() {
         return isUp() && running != null && running.isReady();
+    }
+
+    /** Returns the directory as the running server sees it. */
+    public Catalog catalog() {
+        return Objects.requireNonNull(running).catalog();
     }
 
     /** Asks the running server what it is doing. */

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A healthy cluster with the shipped timings and one share in each group, and the verbs that stories are told in. */
 final class Scenario {
@@ -102,11 +103,16 @@ final class Scenario {
      * @return completes when it has been done
      */
     CompletableFuture<Sending> atStep(int step, Consumer<Sending> action) {
+        return atStep(step, Wiretap::isStepOfACommit, action);
+    }
+
+    /** Does the same, but counts other messages as steps. */
+    CompletableFuture<Sending> atStep(int step, Predicate<Message> isStep, Consumer<Sending> action) {
         var reached = new CompletableFuture<Sending>();
         List<Message> seen = new ArrayList<>();
         cluster.meshes().tap((from, to, parcel) -> {
             for (Message message : Wiretap.unpack(to, parcel)) {
-                if (Wiretap.isStepOfACommit(message) && seen.add(message) && seen.size() == step) {
+                if (isStep.test(message) && seen.add(message) && seen.size() == step) {
                     var sending = new Sending(from, to, message);
                     action.accept(sending);
                     return !reached.complete(sending);

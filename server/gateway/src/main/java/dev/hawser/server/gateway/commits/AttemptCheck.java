@@ -5,6 +5,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
@@ -19,11 +20,21 @@ final class AttemptCheck {
      *
      * @throws MalformedException if no working client could have sent it
      */
-    static @Nullable Problem problemWith(Attempt attempt, int bytes, Caller caller, Routes routes) {
+    static @Nullable Problem problemWith(ToGateway.Submit submit, int bytes, Caller caller, Routes routes) {
+        Attempt attempt = submit.attempt();
         if (bytes > Attempt.MAX_BYTES) {
             return new Problem(Code.INVALID, "a commit may take at most " + Attempt.MAX_BYTES + " bytes");
         }
         attempt.check();
+        ByteReader.require(
+                submit.groups().isEmpty()
+                        || submit.groups().size() == attempt.parts().size(),
+                "a part has no group");
+        for (int group : submit.groups()) {
+            if (group != 0 && !routes.hub().knowsGroup(group)) {
+                return Routes.unavailable(group);
+            }
+        }
         long highestTime = Math.max(attempt.id().birth(), Math.max(attempt.snapshot(), attempt.heardThrough()));
         ByteReader.require(!routes.isImpossible(highestTime), "an attempt names a time far in the future");
         if (attempt.id().owner() != caller.identity().owner()) {

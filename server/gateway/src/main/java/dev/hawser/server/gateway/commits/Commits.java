@@ -4,6 +4,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.Denied;
 import dev.hawser.kernel.wire.ToProcess.Refused;
@@ -68,10 +69,11 @@ public final class Commits {
     }
 
     /** Takes an attempt that came in so many bytes. */
-    public void submit(Committer from, Attempt attempt, int bytes) {
+    public void submit(Committer from, ToGateway.Submit submit, int bytes) {
+        Attempt attempt = submit.attempt();
         Caller caller = from.caller();
         var id = AttemptId.of(attempt);
-        Problem problem = AttemptCheck.problemWith(attempt, bytes, caller, routes);
+        Problem problem = AttemptCheck.problemWith(submit, bytes, caller, routes);
         if (problem != null) {
             refuse(caller, id, problem);
             return;
@@ -80,7 +82,8 @@ public final class Commits {
         if (earlier != null && earlier.from.equals(from)) {
             return;
         }
-        var split = new Split(caller, attempt);
+        var split = new Split(caller, submit);
+        split.misplaced().forEach(share -> caller.send(share.placement()));
         problem = whyNotNow(from, attempt, split.groups());
         // This lane keeps it encoded, but it is charged for what it will take in its leaders.
         int heldBytes = attempt.heldBytes();

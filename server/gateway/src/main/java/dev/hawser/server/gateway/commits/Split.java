@@ -4,30 +4,47 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Encoded;
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
-/** An attempt divided among the groups that it touches, and the message that each of them gets. */
+/**
+ * An attempt divided among the groups that it touches, and the message that each of them gets.
+ *
+ * <p>The groups are those that the process has named, and never depend on what this gateway knows of moves. Otherwise two copies of an
+ * attempt could be voted on by different groups, and one be denied while the other commits. If the gateway has a share elsewhere, the
+ * attempt is withdrawn: its groups are only asked for their votes, and those that have none vote no.
+ */
 final class Split {
     private static final int ENVELOPE_BYTES = 32;
 
     private final Attempt whole;
     private final int[] groupOfPart;
     private final List<Integer> groups = new ArrayList<>(2);
+    private final List<OpenShare> misplaced = new ArrayList<>(0);
 
     /** Takes an attempt all of whose shares the caller has open. */
-    Split(Caller caller, Attempt whole) {
-        this.whole = whole;
+    Split(Caller caller, ToGateway.Submit submit) {
+        whole = submit.attempt();
         groupOfPart = new int[whole.parts().size()];
         for (int i = 0; i < groupOfPart.length; i++) {
-            groupOfPart[i] = Objects.requireNonNull(
-                            caller.share(whole.parts().get(i).share()))
-                    .group();
+            OpenShare share =
+                    Objects.requireNonNull(caller.share(whole.parts().get(i).share()));
+            int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
+            groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
+            if (groupOfPart[i] != share.group() && whole.writesNothing()) {
+                // It leaves no record, so its copies need not agree.
+                groupOfPart[i] = share.group();
+            } else if (groupOfPart[i] != share.group()) {
+                misplaced.add(share);
+            }
             int place = Collections.binarySearch(groups, groupOfPart[i]);
             if (place < 0) {
                 groups.add(-place - 1, groupOfPart[i]);
@@ -40,8 +57,17 @@ final class Split {
         return groups;
     }
 
+    /** Returns the shares that are not where the process has said, as far as this gateway knows. */
+    List<OpenShare> misplaced() {
+        return misplaced;
+    }
+
     /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
     List<Encoded> messages(int lane, long rank, int bytes) {
+        if (!misplaced.isEmpty()) {
+            var withdraw = new ToGroup.Withdraw(lane, AttemptId.of(whole));
+            return Collections.nCopies(groups.size(), Encoded.of(withdraw, ENVELOPE_BYTES));
+        }
         boolean readOnly = whole.writesNothing();
         int lastVoter = lastVoter();
         List<Encoded> messages = new ArrayList<>(groups.size());

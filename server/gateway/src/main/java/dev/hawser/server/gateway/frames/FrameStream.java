@@ -74,6 +74,7 @@ public final class FrameStream {
         this.maker = new FrameMaker(routes, counts, open, joins, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
         shares.forEach(open::add);
+        open.moved().forEach(outlet::send);
         this.watches = watches;
         this.startTime = routes.clock().now();
         this.beat = watches ? pacer.onBeat(this::onBeat) : Timer.NONE;
@@ -98,6 +99,21 @@ public final class FrameStream {
     public void setAside(List<Integer> ids) {
         ids.forEach(id -> open.moveTo(aside, id));
         hurry(routes.clock().now());
+    }
+
+    /** Follows a share to its new group, if the session holds it, and goes on with whatever has waited for it. */
+    public void onMove(int id) {
+        for (ShareSet joining : joins.shareSets()) {
+            joining.followMove(id);
+        }
+        boolean moved = open.followMove(id) | aside.followMove(id);
+        OpenShare share = share(id);
+        if (share != null) {
+            if (moved) {
+                outlet.send(share.placement());
+            }
+            stir();
+        }
     }
 
     public @Nullable OpenShare share(int id) {
@@ -147,7 +163,7 @@ public final class FrameStream {
         }
         return Stream.of(open, aside)
                 .filter(set -> set.unreachableGroup() != null)
-                .flatMap(set -> set.idsOf(share -> share.tap().progress().isUnreachable()).stream())
+                .flatMap(set -> set.idsOf(share -> share.tap().unreachableGroup() != null).stream())
                 .toList();
     }
 

@@ -112,6 +112,7 @@ final class Joins {
             join.ids.forEach(aside::remove);
             outlet.send(new Opened(join.request, join.ids));
             outlet.send(join.shares.placement());
+            join.shares.moved().forEach(outlet::send);
             return true;
         }
         join.shares.wantIfPast(routes, needed);

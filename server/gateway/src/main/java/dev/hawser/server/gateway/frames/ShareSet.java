@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,32 @@ final class ShareSet {
     private OpenShare @Nullable [] shares;
     private GroupProgress @Nullable [] groups;
 
+    /** The latest seal of any share that has been here. The groups' rounds say nothing of the commits up to then. */
+    private long sealTime;
+
     /** Takes over the hold on the share. */
     void add(OpenShare share) {
         release(byId.put(share.id(), share));
+        sealTime = Math.max(sealTime, share.tap().sealTime());
+    }
+
+    /** Goes over to the latest tap of a share, and tells whether that is news. */
+    boolean followMove(int id) {
+        OpenShare share = byId.get(id);
+        if (share == null || share.tap().latest().equals(share.tap())) {
+            return false;
+        }
+        byId.remove(id);
+        add(new OpenShare(share.entry(), share.tap().latest(), share.writable()));
+        return true;
+    }
+
+    /** Returns what tells the process where those of the shares are that have ever moved. */
+    List<ToProcess.Moved> moved() {
+        return Arrays.stream(shares())
+                .filter(share -> share.tap().move() > 0)
+                .map(OpenShare::placement)
+                .toList();
     }
 
     void remove(int id) {
@@ -115,7 +139,7 @@ final class ShareSet {
 
     /** Returns a round such that the view holds every commit to these shares confirmed before the round began. */
     long roundPassedBy(long view) {
-        long round = Long.MAX_VALUE;
+        long round = view < sealTime && size() > 0 ? 0 : Long.MAX_VALUE;
         for (GroupProgress group : groups()) {
             round = Math.min(round, group.roundPassedBy(view));
         }
@@ -124,7 +148,7 @@ final class ShareSet {
 
     /** Returns the view that has passed a round after the given one, or {@link GroupProgress#UNKNOWN}. */
     long latestAfter(long round) {
-        long time = 0;
+        long time = sealTime;
         for (GroupProgress group : groups()) {
             time = Math.max(time, group.latestAfter(round));
         }
@@ -152,8 +176,9 @@ final class ShareSet {
 
     @Nullable
     GroupProgress unreachableGroup() {
-        return Arrays.stream(groups())
-                .filter(GroupProgress::isUnreachable)
+        return Arrays.stream(shares())
+                .map(share -> share.tap().unreachableGroup())
+                .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Pulls copies of shares from one group's leader, a few at a time, so that a herd of opens cannot crowd out commits. */
 final class Copier {
@@ -30,9 +31,28 @@ final class Copier {
         this.onLoaded = onLoaded;
     }
 
+    /** A share that is resuming needs little, and views wait for it, so it does not queue. */
     void pull(HeldShare share) {
-        waiting.add(share);
-        startMore();
+        if (share.isResuming()) {
+            pulls.removeIf(pull -> pull.share.equals(share));
+            start(share);
+        } else {
+            waiting.add(share);
+            startMore();
+        }
+    }
+
+    /** Ends the pull of a copy that is answered otherwise than by chunks, and returns its share, or null if it is no longer wanted. */
+    @Nullable
+    HeldShare end(long copy) {
+        for (Pull pull : pulls) {
+            if (pull.copy == copy && !pull.share.isDiscarded()) {
+                pulls.remove(pull);
+                startMore();
+                return pull.share;
+            }
+        }
+        return null;
     }
 
     void take(CopyChunk chunk) {
@@ -59,11 +79,15 @@ final class Copier {
         while (pulls.size() < AT_ONCE && !waiting.isEmpty()) {
             HeldShare share = waiting.remove();
             if (!share.isDiscarded()) {
-                var pull = new Pull(share);
-                pulls.add(pull);
-                pull.restart();
+                start(share);
             }
         }
+    }
+
+    private void start(HeldShare share) {
+        var pull = new Pull(share);
+        pulls.add(pull);
+        pull.restart();
     }
 
     private final class Pull {
@@ -118,7 +142,8 @@ final class Copier {
         }
 
         private void ask() {
-            leader.accept(new AskCopy(copy, share.tap().share(), share.firstIndex(), nextChunk));
+            leader.accept(new AskCopy(
+                    copy, share.tap().share(), share.tap().move(), share.firstIndex(), nextChunk, share.isResuming()));
         }
     }
 }

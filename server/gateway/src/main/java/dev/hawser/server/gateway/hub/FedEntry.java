@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.hub;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
 
@@ -10,6 +11,13 @@ import dev.hawser.kernel.objects.LogEntry;
  * @param encoded the entry's own bytes, which go on to processes as they are
  */
 record FedEntry(long index, LogEntry entry, Slice encoded) implements Comparable<FedEntry> {
+    /** Reads the entry at which a reader of some feed's entries stands. */
+    static FedEntry read(long index, Slice entries, ByteReader in) {
+        int start = in.position();
+        LogEntry entry = LogEntry.read(in);
+        return new FedEntry(index, entry, new Slice(entries.array(), start, in.position() - start));
+    }
+
     long time() {
         return entry.time();
     }

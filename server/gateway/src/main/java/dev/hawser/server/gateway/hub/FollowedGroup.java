@@ -3,13 +3,13 @@ package dev.hawser.server.gateway.hub;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.peers.ToHub.Feed;
 import dev.hawser.server.peers.ToHub.FeedStart;
@@ -23,15 +23,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The shares that the hub holds of one group, and the sorting of the group's feed into them. */
 final class FollowedGroup {
     /** Each share is looked after once in so many ticks, and not all at the same one. */
     private static final int SWEEP_TICKS = 10;
 
-    /** A share that will be in the feed from a filter on. */
-    private record Awaited(ShareTap tap, long filter) {}
+    /** A share that will be in the feed from a filter on, with what the hub has of it from its last group, if anything. */
+    private record Awaited(
+            ShareTap tap, long filter, @Nullable HeldShare resuming) {}
+
+    /** What a followed group needs of its hub. */
+    interface Owner {
+        /** Takes a tap out of lanes' reach unless one holds it, and tells whether it did. */
+        boolean forgetIfUnheld(ShareTap tap);
+
+        /**
+         * Goes on with a share in the group to which it has moved.
+         *
+         * @param whole the hub's copy, if that has every entry up to the seal
+         */
+        void follow(ShareTap tap, Seal seal, @Nullable HeldShare whole);
+
+        /** Hears that a share which has moved has a window again. */
+        void onResumed(ShareTap tap);
+    }
 
     private final Silence silence;
     private final GatewaySettings settings;
@@ -41,7 +59,7 @@ final class FollowedGroup {
     private final FeedCursor cursor;
     private final Copier copier;
     private final TailPolicy policy;
-    private final Predicate<ShareTap> forget;
+    private final Owner owner;
     private final Map<Integer, HeldShare> shares = new LinkedHashMap<>();
 
     /** The shares that have entries above their closed times. */
@@ -53,17 +71,16 @@ final class FollowedGroup {
     private ClosedTimes closed = ClosedTimes.NONE;
     private long ticks;
 
-    /** The predicate takes a tap out of lanes' reach unless one holds it, and tells whether it did. */
     FollowedGroup(
             GatewaySettings settings,
             Loop loop,
             GroupProgress progress,
             TailFolder folder,
             Consumer<ToGroup> leader,
-            Predicate<ShareTap> forget,
+            Owner owner,
             Silence silence) {
         this.silence = silence;
-        this.forget = forget;
+        this.owner = owner;
         this.settings = settings;
         this.progress = progress;
         this.folder = folder;
@@ -85,9 +102,36 @@ final class FollowedGroup {
         return shares.values();
     }
 
-    void hold(ShareTap tap) {
-        awaited.add(new Awaited(tap, cursor.nextFilter()));
+    /** Starts to keep a share. If the hub has it up to its seal in another group, only what has come since is fetched. */
+    void hold(ShareTap tap, @Nullable HeldShare resuming) {
+        awaited.add(new Awaited(tap, cursor.nextFilter(), resuming));
         changeFilterSoon();
+    }
+
+    /** Returns the taps of all shares that it keeps, or is about to. */
+    List<ShareTap> taps() {
+        return Stream.concat(
+                        shares.values().stream().map(HeldShare::tap),
+                        awaited.stream().map(Awaited::tap))
+                .toList();
+    }
+
+    /** Lets go of a share that has moved, though the feed has not shown its seal. The hub then copies it afresh. */
+    void giveUp(ShareTap tap, int move, int holder) {
+        awaited.removeIf(share -> share.tap().equals(tap));
+        leave(tap, new Seal(tap.share(), move, holder, 0), false);
+    }
+
+    private void leave(ShareTap tap, Seal seal, boolean isWhole) {
+        HeldShare share = shares.remove(tap.share());
+        if (share != null && !isWhole) {
+            share.discard();
+        }
+        unclosed.remove(share);
+        settling.remove(share);
+        changeFilterSoon();
+        owner.follow(tap, seal, isWhole ? share : null);
+        stopIfUnused();
     }
 
     /** One open may bring thousands of shares, each in a task of its own, and one filter serves them all. */
@@ -111,9 +155,22 @@ final class FollowedGroup {
             return false;
         }
         while (!awaited.isEmpty() && awaited.element().filter() <= filter) {
-            load(awaited.remove().tap());
+            Awaited next = awaited.remove();
+            if (next.resuming() != null) {
+                resume(next.resuming());
+            } else {
+                load(next.tap());
+            }
         }
         return true;
+    }
+
+    private void resume(HeldShare share) {
+        shares.put(share.tap().share(), share);
+        share.resumeAfter(cursor.index());
+        if (cursor.isStarted()) {
+            copier.pull(share);
+        }
     }
 
     private void load(ShareTap tap) {
@@ -132,7 +189,12 @@ final class FollowedGroup {
             unclosed.clear();
             for (HeldShare share : List.copyOf(shares.values())) {
                 // A gateway that was cut off has lost its sessions, and would copy all their shares for nobody.
-                if (!dropIfUnheld(share)) {
+                if (dropIfUnheld(share)) {
+                    continue;
+                }
+                if (share.isResuming()) {
+                    resume(share);
+                } else {
                     load(share.tap());
                 }
             }
@@ -145,19 +207,24 @@ final class FollowedGroup {
         if (!takeFilter(feed.filter()) || !cursor.continuesWith(feed)) {
             return;
         }
-        byte[] array = feed.entries().array();
+
         for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
             int id = in.readInt();
             HeldShare share = shares.get(id);
-            int start = in.position();
-            LogEntry entry = LogEntry.read(in);
+            FedEntry entry = FedEntry.read(feed.index(), feed.entries(), in);
             invariant(
                     entry.time() > closed.ofShare(id), "an entry at %s is fed after its time has closed", entry.time());
             if (share != null) {
                 if (!share.hasUnclosed()) {
                     unclosed.add(share);
                 }
-                share.take(new FedEntry(feed.index(), entry, new Slice(array, start, in.position() - start)));
+                share.take(entry);
+            }
+        }
+        for (Seal seal : feed.seals()) {
+            HeldShare share = shares.get(seal.share());
+            if (share != null && seal.move() > share.tap().move()) {
+                leave(share.tap(), seal, share.isLive());
             }
         }
         close(feed.closed());
@@ -174,6 +241,34 @@ final class FollowedGroup {
 
     void take(CopyChunk chunk) {
         copier.take(chunk);
+    }
+
+    void take(ToHub.Missed missed) {
+        HeldShare share = copier.end(missed.copy());
+        if (share == null) {
+            return;
+        }
+        List<FedEntry> entries = new ArrayList<>();
+        for (ByteReader in = missed.entries().reader(); in.hasMore(); ) {
+            in.readInt();
+            entries.add(FedEntry.read(share.firstIndex(), missed.entries(), in));
+        }
+        share.resumed(entries);
+        share.close(closedTimeOf(share));
+        share.publish(closedTimeOf(share));
+        if (share.hasUnclosed() && !unclosed.contains(share)) {
+            unclosed.add(share);
+        }
+        owner.onResumed(share.tap());
+    }
+
+    void take(ToHub.Elsewhere elsewhere) {
+        HeldShare share = copier.end(elsewhere.copy());
+        if (share != null && elsewhere.move() > share.tap().move()) {
+            giveUp(share.tap(), elsewhere.move(), elsewhere.holder());
+        } else if (share != null) {
+            load(share.tap());
+        }
     }
 
     private void close(ClosedTimes times) {
@@ -251,7 +346,7 @@ final class FollowedGroup {
     }
 
     private boolean dropIfUnheld(HeldShare share) {
-        if (!forget.test(share.tap())) {
+        if (!owner.forgetIfUnheld(share.tap())) {
             return false;
         }
         shares.remove(share.tap().share());

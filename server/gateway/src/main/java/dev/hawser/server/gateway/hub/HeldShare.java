@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  * commits above the closed time and lack others below those, so the share is then <em>settling</em>: entries at or below
  * the copy's last write go straight into the base. Once the closed time has passed that write, the base is the share as
  * of that time, and the share is <em>live</em>.
+ *
+ * <p>A live share that is sealed keeps its base and tail, and is handed to its new group. It is then <em>resuming</em>: it keeps that
+ * group's entries aside until those that it has missed since the seal have come.
  */
 final class HeldShare {
-    private final ShareTap tap;
-    private final long firstIndex;
+    private ShareTap tap;
+    private long firstIndex;
     private final Tail tail = new Tail();
 
     /** Entries above the closed time. The group parks whatever holds that back for two seconds, which bounds them. */
@@ -33,6 +36,7 @@ final class HeldShare {
     private long copyIndex;
     private long baseTime;
     private @Nullable ShareCopy base;
+    private boolean resuming;
     private boolean discarded;
 
     /** Whether it waits for the folder, or is being folded. */
@@ -55,8 +59,46 @@ final class HeldShare {
         return firstIndex;
     }
 
+    /** An entry from before the seal is from an earlier stay in this group, whose feed is far behind. */
     void take(FedEntry fed) {
-        unclosed.add(fed);
+        if (fed.time() > tap.sealTime()) {
+            unclosed.add(fed);
+        }
+    }
+
+    /** Takes the last of the old group's entries, and goes on under the tap's successor. */
+    void followSeal(ShareTap successor) {
+        while (!unclosed.isEmpty()) {
+            invariant(
+                    unclosed.element().time() <= successor.sealTime(),
+                    "share %s has an entry after its seal",
+                    tap.share());
+            add(unclosed.remove());
+        }
+        tap = successor;
+        copyIndex = 0;
+        resuming = true;
+    }
+
+    boolean isResuming() {
+        return resuming;
+    }
+
+    /** Starts collecting the new group's entries that come after the index. */
+    void resumeAfter(long index) {
+        firstIndex = index;
+        unclosed.clear();
+        early.clear();
+        earlyBytes = 0;
+    }
+
+    /** Takes the entries between the seal and those that have been collected. All of them then wait for the next close. */
+    void resumed(List<FedEntry> missed) {
+        missed.forEach(this::take);
+        unclosed.addAll(early);
+        early.clear();
+        earlyBytes = 0;
+        resuming = false;
     }
 
     boolean hasUnclosed() {
@@ -76,7 +118,7 @@ final class HeldShare {
 
     /** Takes an entry that the closed time has passed. They come in the order of the share's log. */
     private void add(FedEntry fed) {
-        if (objects == null) {
+        if (objects == null || resuming) {
             early.add(fed);
             earlyBytes += fed.encoded().length();
         } else if (fed.index() > copyIndex) {
@@ -114,7 +156,7 @@ final class HeldShare {
     }
 
     private void publishWith(ShareCopy frozen) {
-        if (!discarded) {
+        if (!discarded && !resuming) {
             Entries entries = tail.entries();
             tap.publish(new ShareWindow(frozen, baseTime, entries, entries.isEmpty() ? baseTime : entries.lastTime()));
         }
@@ -140,7 +182,7 @@ final class HeldShare {
     }
 
     boolean isLive() {
-        return base != null && !discarded;
+        return base != null && !discarded && !resuming;
     }
 
     boolean remembersDeletes() {

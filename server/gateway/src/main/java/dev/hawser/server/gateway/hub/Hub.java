@@ -2,12 +2,13 @@ package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
-import dev.hawser.server.peers.Roster;
+import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.AskLatest;
 import dev.hawser.server.peers.ToHub;
@@ -21,8 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a gateway that follows groups. Any thread may call its methods, except where one says otherwise.
@@ -40,11 +44,12 @@ public final class Hub {
     private final Courier courier;
     private final ClusterClock clock;
     private final Paths paths;
-    private final Roster roster;
+    private final Catalog catalog;
     private final TailFolder folder;
     private final Map<Integer, GroupProgress> progressByGroup = new ConcurrentHashMap<>();
     private final Map<Integer, ShareTap> taps = new ConcurrentHashMap<>();
     private final Map<Integer, FollowedGroup> groups = new TreeMap<>();
+    private final List<IntConsumer> moveListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong round = new AtomicLong();
     private long firstRound;
     private long ticks;
@@ -55,13 +60,13 @@ public final class Hub {
     /** What the hub holds. */
     public record Holdings(int shares, long tailBytes, List<GroupProgress> groupsInUse) {}
 
-    public Hub(GatewaySettings settings, Loop loop, ClusterClock clock, Paths paths, Roster roster) {
+    public Hub(GatewaySettings settings, Loop loop, ClusterClock clock, Paths paths, Catalog catalog) {
         this.settings = settings;
         this.loop = loop;
         this.courier = new Courier(paths, loop, clock);
         this.clock = clock;
         this.paths = paths;
-        this.roster = roster;
+        this.catalog = catalog;
         this.folder = new TailFolder(loop);
     }
 
@@ -80,13 +85,18 @@ public final class Hub {
     public ShareTap hold(ShareEntry share) {
         GroupProgress progress = progress(share.group());
         return taps.compute(share.id(), (id, known) -> {
-            ShareTap tap = known != null ? known : new ShareTap(id, progress);
+            ShareTap tap = known != null ? known : new ShareTap(id, progress, share.moves());
             tap.hold();
             if (known == null) {
-                loop.execute(() -> group(share.group()).hold(tap));
+                loop.execute(() -> group(share.group()).hold(tap, null));
             }
             return tap;
         });
+    }
+
+    /** Tells the listener, on the loop, of each share whose tap has got a successor, and again when that has a window. */
+    public void onMove(Loop listening, IntConsumer listener) {
+        moveListeners.add(share -> listening.execute(() -> listener.accept(share)));
     }
 
     public GroupProgress progress(int group) {
@@ -94,6 +104,10 @@ public final class Hub {
         return known != null
                 ? known
                 : progressByGroup.computeIfAbsent(group, number -> new GroupProgress(number, paths.group(number)));
+    }
+
+    public boolean knowsGroup(int group) {
+        return group <= catalog.groupCount() || progressByGroup.containsKey(group);
     }
 
     /** Returns the number of the last round that has begun. */
@@ -154,6 +168,10 @@ public final class Hub {
             group(start.group()).take(start);
         } else if (message instanceof CopyChunk chunk) {
             group(chunk.group()).take(chunk);
+        } else if (message instanceof ToHub.Missed missed) {
+            group(missed.group()).take(missed);
+        } else if (message instanceof ToHub.Elsewhere elsewhere) {
+            group(elsewhere.group()).take(elsewhere);
         } else if (message instanceof Latest latest && hasBegun(latest.round())) {
             clock.witness(latest.time());
             progress(latest.group()).answered(latest.round(), latest.time());
@@ -183,15 +201,18 @@ public final class Hub {
     }
 
     private void tick() {
-        for (int number = 1; number <= roster.groupCount(); number++) {
+        for (int number = 1; number <= catalog.groupCount(); number++) {
             group(number);
         }
         if (paths.tickGroupsAndIsCutOff(groups.keySet())) {
             inTouch = false;
         }
         int tailLimitBytes = TailPolicy.limitBytes(settings, countSwollenTails());
-        for (FollowedGroup group : groups.values()) {
+        for (FollowedGroup group : List.copyOf(groups.values())) {
             group.tick(tailLimitBytes);
+            if (group.progress().isFeedStalled()) {
+                giveUpMovedShares(group);
+            }
             if (group.isInUse() || !inTouch || ticks % UNUSED_GROUP_TICKS == 0) {
                 askLatest(group);
             }
@@ -214,8 +235,16 @@ public final class Hub {
         paths.sendToLeader(courier, group.progress().group(), new AskLatest(round.incrementAndGet()));
     }
 
-    private boolean forgetIfUnheld(ShareTap tap) {
-        return taps.computeIfPresent(tap.share(), (id, known) -> known.isHeld() ? known : null) == null;
+    /** A group that cannot be heard cannot tell of its seals, but the directory knows of the moves that have ended. */
+    private void giveUpMovedShares(FollowedGroup group) {
+        for (ShareTap tap : group.taps()) {
+            ShareEntry share = catalog.share(tap.share());
+            if (share != null
+                    && share.moves() > tap.move()
+                    && share.group() != group.progress().group()) {
+                group.giveUp(tap, share.moves(), share.group());
+            }
+        }
     }
 
     private FollowedGroup group(int number) {
@@ -223,9 +252,34 @@ public final class Hub {
         if (group == null) {
             Consumer<ToGroup> leader = message -> paths.sendToLeader(courier, number, message);
             group = new FollowedGroup(
-                    settings, loop, progress(number), folder, leader, this::forgetIfUnheld, paths.silence());
+                    settings, loop, progress(number), folder, leader, new GroupOwner(), paths.silence());
             groups.put(number, group);
         }
         return group;
+    }
+
+    private final class GroupOwner implements FollowedGroup.Owner {
+        @Override
+        public boolean forgetIfUnheld(ShareTap tap) {
+            return taps.computeIfPresent(tap.share(), (id, known) -> known.isHeld() ? known : null) == null;
+        }
+
+        @Override
+        public void follow(ShareTap tap, Seal seal, @Nullable HeldShare whole) {
+            FollowedGroup target = group(seal.target());
+            ShareTap successor = tap.moveTo(target.progress(), seal.move(), whole == null ? 0 : seal.time());
+            if (whole != null) {
+                whole.followSeal(successor);
+            }
+            taps.put(tap.share(), successor);
+            target.hold(successor, whole);
+            askLatest(target);
+            moveListeners.forEach(listener -> listener.accept(tap.share()));
+        }
+
+        @Override
+        public void onResumed(ShareTap tap) {
+            moveListeners.forEach(listener -> listener.accept(tap.share()));
+        }
     }
 }

@@ -6,19 +6,75 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
-/** Where lanes find the hub's copy of a share. The hub keeps the copy while anybody holds the tap. */
+/**
+ * Where lanes find the hub's copy of a share. The hub keeps the copy while anybody holds the tap.
+ *
+ * <p>A tap belongs to one group for good, so a lane never pairs one group's closed time with another's entries. When the share moves, the
+ * tap loses its window and gets a <em>successor</em>, to which the holds carry over.
+ */
 public final class ShareTap {
     private static final AtomicReferenceFieldUpdater<ShareTap, @Nullable ShareWindow> WINDOW =
             AtomicReferenceFieldUpdater.newUpdater(ShareTap.class, ShareWindow.class, "window");
 
     private final int share;
     private final GroupProgress progress;
-    private final AtomicInteger holders = new AtomicInteger();
+    private final int move;
+    private final long sealTime;
+    private final AtomicInteger holders;
+    private volatile @Nullable ShareTap successor;
+
+    /** The group that the share has left, until there is a window. The share may have yet to come from there. */
+    private volatile @Nullable GroupProgress source;
+
     private volatile @Nullable ShareWindow window;
 
-    ShareTap(int share, GroupProgress progress) {
+    ShareTap(int share, GroupProgress progress, int move) {
+        this(share, progress, move, 0, new AtomicInteger());
+    }
+
+    private ShareTap(int share, GroupProgress progress, int move, long sealTime, AtomicInteger holders) {
         this.share = share;
         this.progress = progress;
+        this.move = move;
+        this.sealTime = sealTime;
+        this.holders = holders;
+    }
+
+    /** Ends this tap, and returns its successor. It must be called before the old group's closed time passes the seal. */
+    ShareTap moveTo(GroupProgress group, int nextMove, long nextSealTime) {
+        publish(null);
+        var next = new ShareTap(share, group, nextMove, nextSealTime, holders);
+        next.source = progress;
+        successor = next;
+        return next;
+    }
+
+    /** Returns this tap, or its last successor. */
+    public ShareTap latest() {
+        ShareTap latest = this;
+        for (ShareTap next = successor; next != null; next = next.successor) {
+            latest = next;
+        }
+        return latest;
+    }
+
+    /** Returns the number of the move that has brought the share to this tap's group, or 0. */
+    public int move() {
+        return move;
+    }
+
+    /** Returns the time up to which the window has entries from the group before, of which this group's rounds know nothing. */
+    public long sealTime() {
+        return sealTime;
+    }
+
+    /** Returns a group that cannot be reached, and without which the share stands still, or null. */
+    public @Nullable GroupProgress unreachableGroup() {
+        GroupProgress awaited = source;
+        if (progress.isUnreachable()) {
+            return progress;
+        }
+        return awaited != null && awaited.isUnreachable() ? awaited : null;
     }
 
     public int share() {
@@ -58,5 +114,8 @@ public final class ShareTap {
     /** The closed time follows, and that store waits for all earlier ones. This one need not, so their waits for memory overlap. */
     void publish(@Nullable ShareWindow next) {
         WINDOW.lazySet(this, next);
+        if (next != null && source != null) {
+            source = null;
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.lane;
 
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.hub.ShareTap;
 
@@ -9,7 +10,13 @@ public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable) {
         return entry.id();
     }
 
+    /** Returns the group that the share is in, as far as this lane knows. */
     public int group() {
-        return entry.group();
+        return tap.progress().group();
+    }
+
+    /** Returns what tells the process of that group. */
+    public ToProcess.Moved placement() {
+        return new ToProcess.Moved(id(), group());
     }
 }

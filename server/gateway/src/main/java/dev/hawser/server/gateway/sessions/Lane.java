@@ -103,6 +103,7 @@ public final class Lane {
             services.commits().leaderChanged(group);
             services.resolver().leaderChanged(group);
         });
+        services.routes().hub().onMove(loop, this::onMove);
         loop.every(tickMicros, this::tick);
         loop.every(paths.silence().microsOf(Referrals.REVIEW_TICKS), services.referrals()::review);
     }
@@ -156,6 +157,15 @@ public final class Lane {
             services.turns().take(over);
         } else if (message instanceof ToLane.Fenced fenced) {
             services.resolver().take(fenced);
+        }
+    }
+
+    private void onMove(int share) {
+        for (Connection connection : connections.values()) {
+            Session session = connection.session();
+            if (session != null) {
+                session.frames().onMove(share);
+            }
         }
     }
 

@@ -82,7 +82,7 @@ final class Session implements Caller {
     /** Takes a message that came in so many bytes. */
     void take(ToGateway message, int bytes) {
         if (message instanceof ToGateway.Submit submit) {
-            submit(submit.attempt(), bytes);
+            submit(submit, bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
             services.turns().ask(turnTaker, ask, bytes);
         } else if (message instanceof ToGateway.EndTurn end) {
@@ -143,13 +143,14 @@ final class Session implements Caller {
         }
     }
 
-    private void submit(Attempt attempt, int bytes) {
+    private void submit(ToGateway.Submit submit, int bytes) {
+        Attempt attempt = submit.attempt();
         // A process that is about to be sent elsewhere submits the attempt again there, and a refusal would fail it.
         if (isLeaving()) {
             return;
         }
         if (origins.admit(attempt.id())) {
-            services.commits().submit(committer, attempt, bytes);
+            services.commits().submit(committer, submit, bytes);
         } else {
             send(new ToProcess.Refused(attempt.id(), attempt.number(), Origins.TOO_MANY));
         }

@@ -2,10 +2,14 @@ package dev.hawser.server.store.feed;
 
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.shares.ShareCopy;
+import dev.hawser.server.shares.SharePiece;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Moves;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,10 +18,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands out copies of shares, a small chunk for each request and one chunk at a time, so that commits go on in between.
+ * Hands out copies of shares, to hubs and to the targets of moves, a small chunk for each request and one chunk at a time, so that commits go on in between.
  *
  * <p>A copy shares this leader's thread and network with the commits, and a hub would take all of both. So while the
- * group is busy, all hubs together get a fixed rate.
+ * group is busy, all of them together get a fixed rate.
  */
 public final class Copies {
     private static final int MAX_OPEN = 256;
@@ -30,34 +34,93 @@ public final class Copies {
 
     private final GroupContext context;
     private final GroupState state;
+    private final FeedTail tail;
     private final Map<Long, OpenCopy> open = new LinkedHashMap<>();
     private final Set<OpenCopy> asked = new LinkedHashSet<>();
     private long fedBytes;
     private boolean busy;
     private @Nullable Timer next;
 
-    public Copies(GroupContext context, GroupState state) {
+    public Copies(GroupContext context, GroupState state, FeedTail tail) {
         this.context = context;
         this.state = state;
+        this.tail = tail;
     }
 
     public void onAsk(int server, ToGroup.AskCopy ask) {
-        OpenCopy copy = open.get(ask.copy());
-        if (copy == null) {
-            if (ask.chunk() != 0 || ask.minIndex() > state.index() || open.size() >= MAX_OPEN) {
-                return;
-            }
-            int chunkBytes = Math.min(context.settings().chunkBytes(), MAX_CHUNK_BYTES);
-            copy = new OpenCopy(
+        if (ask.chunk() == 0 && !open.containsKey(ask.copy()) && ask.minIndex() <= state.index()) {
+            begin(server, ask);
+        }
+        onAsk(ask.copy(), ask.chunk());
+    }
+
+    /** Opens a copy if the share is here by the move that the hub names. A state that has not seen that move must stay silent. */
+    private void begin(int server, ToGroup.AskCopy ask) {
+        int group = context.group();
+        Moves.Place place = state.moves().placeOf(ask.share());
+        boolean arriving = place.stage() == Moves.Stage.ARRIVING;
+        if (place.move() > ask.move()) {
+            int holder = place.stage() == Moves.Stage.HERE ? group : place.otherGroup();
+            context.sendToHub(
+                    server, new ToHub.Elsewhere(group, ask.copy(), place.move() - (arriving ? 1 : 0), holder));
+        } else if (place.move() == ask.move() && ask.sinceArrival()) {
+            Slice missed = tail.entriesOf(ask.share(), arriving ? state.index() : place.index(), ask.minIndex());
+            context.sendToHub(
                     server,
+                    missed != null
+                            ? new ToHub.Missed(group, ask.copy(), missed)
+                            : new ToHub.Elsewhere(group, ask.copy(), ask.move(), group));
+        } else if (place.move() == ask.move() && place.stage() == Moves.Stage.HERE) {
+            long index = state.index();
+            open(
                     ask.copy(),
-                    state.index(),
-                    state.share(ask.share()).freeze().chunks(chunkBytes));
-            open.put(ask.copy(), copy);
+                    state.share(ask.share()).freeze(),
+                    0,
+                    (number, last, data) -> context.sendToHub(
+                            server, new ToHub.CopyChunk(group, ask.copy(), number, last, index, Slice.of(data))));
+        }
+    }
+
+    /** Takes a request from the leader of a move's target. */
+    public void onAsk(int server, ToGroup.AskPiece ask) {
+        Moves.Pass pass = ask.number() == 0 && !open.containsKey(ask.pass())
+                ? state.moves().passFor(ask.share(), ask.move(), ask.since())
+                : null;
+        if (pass != null) {
+            long index = state.index();
+            var target = new Mailbox(server, Mailbox.Kind.GROUP, ask.target());
+            open(ask.pass(), pass.copy(), pass.since(), (number, last, data) -> {
+                var piece = new SharePiece(
+                        ask.share(),
+                        ask.move(),
+                        context.group(),
+                        pass.since(),
+                        number,
+                        last,
+                        pass.through(),
+                        pass.sealed(),
+                        data);
+                context.courier().send(target, new ToGroup.Piece(ask.pass(), index, piece));
+            });
+        }
+        onAsk(ask.pass(), ask.number());
+    }
+
+    private void open(long id, ShareCopy copy, long since, Receiver receiver) {
+        if (open.size() < MAX_OPEN) {
+            int chunkBytes = Math.min(context.settings().chunkBytes(), MAX_CHUNK_BYTES);
+            open.put(id, new OpenCopy(id, copy.chunksAfter(since, chunkBytes), receiver));
+        }
+    }
+
+    private void onAsk(long id, int chunk) {
+        OpenCopy copy = open.get(id);
+        if (copy == null) {
+            return;
         }
         copy.askedAtMicros = context.nowMicros();
-        if (ask.chunk() == copy.latestNumber || ask.chunk() == copy.latestNumber + 1) {
-            copy.askedNumber = Math.max(copy.askedNumber, ask.chunk());
+        if (chunk == copy.latestNumber || chunk == copy.latestNumber + 1) {
+            copy.askedNumber = Math.max(copy.askedNumber, chunk);
             asked.add(copy);
             if (next == null) {
                 serve();
@@ -96,30 +159,29 @@ public final class Copies {
             copy.latestNumber++;
         }
         boolean last = !copy.chunks.hasNext();
-        context.sendToHub(
-                copy.server,
-                new ToHub.CopyChunk(
-                        context.group(), copy.id, copy.latestNumber, last, copy.index, Slice.of(copy.latest)));
+        copy.receiver.send(copy.latestNumber, last, copy.latest);
         if (last) {
             open.remove(copy.id);
         }
         next = context.loop().schedule(1 + (busy ? copy.latest.length / BUSY_BYTES_PER_MICRO : 0), this::serve);
     }
 
+    private interface Receiver {
+        void send(int number, boolean last, byte[] chunk);
+    }
+
     private static final class OpenCopy {
-        final int server;
         final long id;
-        final long index;
+        final Receiver receiver;
         final Iterator<byte[]> chunks;
         byte[] latest = new byte[0];
         int latestNumber = -1;
         int askedNumber;
         long askedAtMicros;
 
-        OpenCopy(int server, long id, long index, Iterator<byte[]> chunks) {
-            this.server = server;
+        OpenCopy(long id, Iterator<byte[]> chunks, Receiver receiver) {
             this.id = id;
-            this.index = index;
+            this.receiver = receiver;
             this.chunks = chunks;
         }
     }

@@ -1,6 +1,10 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.store.log.FeedStep;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -58,6 +62,23 @@ public final class FeedTail {
     FeedStep after(long index) {
         Kept kept = byPreviousIndex.get(index);
         return kept == null ? null : kept.step();
+    }
+
+    /** Returns one share's entries in the steps between two indexes, or null if those are no longer kept or the entries are too many. */
+    @Nullable
+    Slice entriesOf(int share, long afterIndex, long throughIndex) {
+        var filter = new FeedFilter(0, List.of(share));
+        var entries = new ByteWriter();
+        for (long index = afterIndex; index < throughIndex; ) {
+            FeedStep step = after(index);
+            if (step == null || entries.size() > AGELESS_BYTES) {
+                return null;
+            }
+            Slice ofStep = filter.applyTo(step.entries());
+            entries.writeRaw(ofStep.array(), ofStep.offset(), ofStep.length());
+            index = step.index();
+        }
+        return entries.toSlice();
     }
 
     /** Returns the size of the kept steps that follow the index. */

@@ -74,7 +74,8 @@ public final class Feeds {
                         step.index(),
                         follower.filter.number(),
                         step.index() == state.index() ? pledged : step.closed(),
-                        follower.filter.applyTo(step.entries()));
+                        follower.filter.applyTo(step.entries()),
+                        step.seals());
                 context.sendToHub(follower.server, feed);
                 follower.onSent(step.index(), feed.entries().length() + FeedTail.STEP_OVERHEAD_BYTES);
             } else {

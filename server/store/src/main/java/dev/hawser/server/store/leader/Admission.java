@@ -39,6 +39,7 @@ final class Admission {
     private final Batcher batcher;
     private final Turns turns;
     private final VoteExchange exchange;
+    private final Departures departures;
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final Map<AttemptId, Request> unanswered = new HashMap<>();
@@ -53,6 +54,7 @@ final class Admission {
             Batcher batcher,
             Turns turns,
             VoteExchange exchange,
+            Departures departures,
             HotKeys hotKeys,
             HotObjects hotObjects) {
         this.hotKeys = hotKeys;
@@ -62,6 +64,7 @@ final class Admission {
         this.batcher = batcher;
         this.turns = turns;
         this.exchange = exchange;
+        this.departures = departures;
         this.hotObjects = hotObjects;
         validator = new Validator(state);
         effort = new Effort(state);
@@ -107,6 +110,18 @@ final class Admission {
         admit(request);
     }
 
+    /** Answers with the group's vote on an attempt, and has a no logged if there is none. */
+    void onWithdraw(Mailbox lane, AttemptId id) {
+        Batcher.Callback answer = vote ->
+                context.courier().send(lane, new ToLane.Voted(id, context.group(), Objects.requireNonNull(vote)));
+        Vote earlier = state.voteOn(id);
+        if (earlier != null) {
+            answer.onApplied(earlier);
+        } else if (!batcher.isFull()) {
+            batcher.log(new Command.Deny(id, Denial.of(Denial.Reason.MOVED)), Haste.NEXT, answer);
+        }
+    }
+
     void onCheck(Mailbox lane, Attempt attempt) {
         int turnRequest = turns.requestOf(attempt.id());
         var check = new Check(lane, AttemptId.of(attempt));
@@ -141,6 +156,10 @@ final class Admission {
         List<Request> retrying = waiting;
         waiting = new ArrayList<>();
         for (Request request : retrying) {
+            if (waitsForMove(request)) {
+                waiting.add(request);
+                continue;
+            }
             Obstacle obstacle = effort.spendOn(request.attempt);
             if (obstacle == null) {
                 obstacle = validator.validate(request.attempt);
@@ -178,9 +197,14 @@ final class Admission {
             answer(request, earlier);
             return;
         }
-        Obstacle excess = effort.excessOf(request.attempt);
-        if (excess != null) {
-            batcher.log(new Command.Deny(request.id, excess.denial()), Haste.NEXT, answering(request));
+        if (waitsForMove(request)) {
+            waiting.add(request);
+            return;
+        }
+        Obstacle absence = state.moves().absenceIn(request.attempt);
+        Obstacle hopeless = absence != null ? absence : effort.excessOf(request.attempt);
+        if (hopeless != null) {
+            batcher.log(new Command.Deny(request.id, hopeless.denial()), Haste.NEXT, answering(request));
             return;
         }
         Command.Validate command =
@@ -196,6 +220,10 @@ final class Admission {
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.log(command, hot ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
+    }
+
+    private boolean waitsForMove(Request request) {
+        return departures.holdsBack(request.attempt, context.nowMicros() - request.waitingSinceMicros);
     }
 
     private void onApplied(Request request, @Nullable Vote vote) {

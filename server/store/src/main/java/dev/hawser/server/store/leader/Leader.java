@@ -4,6 +4,8 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToGroup;
@@ -21,6 +23,7 @@ import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Moves;
 import dev.hawser.server.store.safety.Stamps;
 import dev.hawser.server.store.safety.Voter;
 import dev.hawser.server.store.turns.HotKeys;
@@ -54,6 +57,8 @@ public final class Leader {
     private final Stamps stamps;
     private final Feeds feeds;
     private final Copies copies;
+    private final Departures departures;
+    private final Arrivals arrivals;
     private final LatestTimes latestTimes;
     private final Forgetting forgetting;
     private final List<Runnable> onStop = new ArrayList<>();
@@ -79,9 +84,12 @@ public final class Leader {
         turns = new Turns(
                 state, new TurnsHost(), context.settings(), context.paths().silence());
         hotKeys = new HotKeys(context.settings().hotGapMicros());
-        admission = new Admission(context, state, voter, batcher, turns, exchange, hotKeys, hotObjects);
+        copies = new Copies(context, state, tail);
+        departures = new Departures(context, state.moves(), batcher, copies);
+        arrivals = new Arrivals(context, state.moves(), batcher);
+        admission = new Admission(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
-        copies = new Copies(context, state);
+
         latestTimes = new LatestTimes(context, state);
         forgetting = new Forgetting(context, state, replica);
     }
@@ -144,9 +152,46 @@ public final class Leader {
             }
         } else if (message instanceof ToGroup.AskCopy ask) {
             copies.onAsk(server, ask);
+        } else if (message instanceof ToGroup.Withdraw withdraw) {
+            admission.onWithdraw(lane(server, withdraw.lane()), withdraw.attempt());
+        } else if (message instanceof ToGroup.AskPiece ask) {
+            departures.onAsk(server, ask);
+        } else if (message instanceof ToGroup.Piece piece) {
+            arrivals.onPiece(piece);
         } else if (message instanceof ToGroup.Aged aged) {
             forgetting.onAged(server, aged);
         }
+    }
+
+    /**
+     * Takes this group's next steps in the moves that a copy of the directory has, however old that is.
+     *
+     * @return the shares whose moves have ended with them in this group, which the directory should be told
+     */
+    public List<ShareEntry> pursueMoves(Shares shares) {
+        int group = context.group();
+        Moves moves = state.moves();
+        arrivals.pursue(shares.moving().stream()
+                .filter(share -> share.movingTo() == group)
+                .toList());
+        List<ShareEntry> ended = new ArrayList<>();
+        for (ShareEntry share : shares.moving()) {
+            int move = share.moves() + 1;
+            Moves.Place place = moves.placeOf(share.id());
+            if (place.move() == move && place.stage() == Moves.Stage.HERE) {
+                ended.add(share);
+            } else if (share.callingOff() && share.group() == group && moves.mayLeave(share.id(), move)) {
+                batcher.log(new Command.KeepShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
+            }
+        }
+        for (int id : moves.sharesInTransit()) {
+            ShareEntry share = shares.get(id);
+            int move = moves.placeOf(id).move();
+            if (share != null ? share.moves() >= move : shares.deleted().contains(id)) {
+                batcher.log(new Command.FreeShare(id, move), Haste.LINGER, Batcher.Callback.NONE);
+            }
+        }
+        return ended;
     }
 
     /** Returns the batch that the log is about to hand back. */
@@ -204,6 +249,7 @@ public final class Leader {
 
     /** Lets go on whatever was waiting for a turn or a mark. Some waits end with time alone, hence the timer. */
     private void recheck() {
+        departures.recheck();
         turns.endOverdue();
         admission.retryWaiting();
         turns.grantReady();

@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.shares.SharePiece;
 import java.util.List;
 
 /** One step of a group's log. Each is safe to apply more than once. */
@@ -118,6 +119,38 @@ public sealed interface Command {
         }
     }
 
+    /** Adds a piece to a share that is moving to this group. With the last piece of a sealed pass, the share has arrived. */
+    record TakePiece(SharePiece piece) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            piece.write(out.writeByte(12));
+        }
+    }
+
+    /** Ends a share in this group, unless some prepared attempt touches it or the move has been called off. */
+    record SealShare(int share, int move, int target) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(13).writeVarint(share).writeVarint(move).writeVarint(target);
+        }
+    }
+
+    /** Calls off a move from this group, unless the share has been sealed. */
+    record KeepShare(int share, int move) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(14).writeVarint(share).writeVarint(move);
+        }
+    }
+
+    /** Frees what the group still has of a share, after a move that has ended with the share in another group. */
+    record FreeShare(int share, int move) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(15).writeVarint(share).writeVarint(move);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -133,6 +166,10 @@ public sealed interface Command {
             case 9 -> new Raise(AttemptId.read(in), in.readVarint());
             case 10 -> new Adopt(TxId.read(in), in.readLong());
             case 11 -> new ForbidGrowth();
+            case 12 -> new TakePiece(SharePiece.read(in));
+            case 13 -> new SealShare(in.readInt(), in.readInt(), in.readInt());
+            case 14 -> new KeepShare(in.readInt(), in.readInt());
+            case 15 -> new FreeShare(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -15,6 +15,7 @@ import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.Effects;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -63,6 +65,7 @@ public final class Applier {
     private final long earliestProposal;
     private final ClosedTimes closedBefore;
     private final ByteWriter feed;
+    private final List<Seal> seals = new ArrayList<>(0);
 
     private Applier(GroupState state, Batch batch) {
         this.state = state;
@@ -88,7 +91,7 @@ public final class Applier {
         List<@Nullable Vote> votes = new ArrayList<>(batch.commands().size());
         batch.commands().forEach(command -> votes.add(applier.apply(command)));
         state.closed = null;
-        var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray());
+        var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray(), applier.seals);
         long lowestBefore = applier.closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
@@ -119,6 +122,15 @@ public final class Applier {
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
             state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));
+        } else if (command instanceof Command.TakePiece take) {
+            state.moves.take(take.piece());
+        } else if (command instanceof Command.SealShare seal) {
+            Optional.ofNullable(state.moves.seal(seal.share(), seal.move(), seal.target()))
+                    .ifPresent(seals::add);
+        } else if (command instanceof Command.KeepShare keep) {
+            state.moves.keep(keep.share(), keep.move());
+        } else if (command instanceof Command.FreeShare free) {
+            state.moves.free(free.share(), free.move());
         }
         return null;
     }

@@ -4,7 +4,9 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.server.shares.ShareCopy;
+import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
@@ -13,8 +15,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group's state, frozen, as chunks that each start with their kind: one header, then the prepared attempts, the ledger
- * and the shares. Freezing copies no objects, so it does not stall commits.
+ * A group's state, frozen, as chunks that each start with their kind: one header, then the prepared attempts, the ledger,
+ * the shares and their moves. Freezing copies no objects, so it does not stall commits.
  */
 public final class GroupCheckpoint implements StateMachine.Checkpoint {
     private static final int VERSION = 2;
@@ -23,7 +25,9 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         HEADER,
         PREPARED,
         LEDGER,
-        SHARE
+        SHARE,
+        PLACE,
+        SHARE_IN_TRANSIT
     }
 
     private record Source(byte[] prefix, Iterable<byte[]> chunks) {}
@@ -45,10 +49,12 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 prefix(Kind.PREPARED),
                 prepared.stream().map(GroupCheckpoint::encode).iterator());
         add(prefix(Kind.LEDGER), state.ledger.chunks(chunkBytes));
-        state.shares.forEach((id, share) -> {
-            ShareCopy copy = share.freeze();
-            sources.add(new Source(prefix(Kind.SHARE).writeVarint(id).toArray(), () -> copy.chunks(chunkBytes)));
-        });
+        state.shares.forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.freeze(), chunkBytes));
+        state.moves.inTransit.forEach(
+                (id, share) -> add(prefix(Kind.SHARE_IN_TRANSIT).writeVarint(id), share.freeze(), chunkBytes));
+        List<byte[]> places = new ArrayList<>();
+        state.moves.places.forEach((id, place) -> places.add(encode(out -> place.write(out.writeVarint(id)))));
+        add(prefix(Kind.PLACE), places.iterator());
     }
 
     @Override
@@ -82,12 +88,22 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);
             case SHARE -> state.shareToWrite(in.readInt()).load(in);
+            case PLACE -> state.moves.places.put(in.readInt(), Moves.Place.read(in));
+            case SHARE_IN_TRANSIT ->
+                state.moves
+                        .inTransit
+                        .computeIfAbsent(in.readInt(), id -> new ShareObjects())
+                        .load(in);
         }
         in.expectEnd();
     }
 
     private void add(ByteWriter start, Iterator<byte[]> frozen) {
         sources.add(new Source(start.toArray(), () -> frozen));
+    }
+
+    private void add(ByteWriter start, ShareCopy copy, int chunkBytes) {
+        sources.add(new Source(start.toArray(), () -> copy.chunks(chunkBytes)));
     }
 
     private static ByteWriter prefix(Kind kind) {

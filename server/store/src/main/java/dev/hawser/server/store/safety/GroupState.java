@@ -10,6 +10,7 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ledger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that a group's replicas agree on. Only an {@link Applier} changes that. */
@@ -18,6 +19,7 @@ public final class GroupState {
     final IntMap<ShareObjects> shares = new IntMap<>();
     final Undecided undecided = new Undecided();
     final Ledger ledger = new Ledger();
+    final Moves moves = new Moves(this);
     final long bornAfter;
 
     /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
@@ -72,6 +74,10 @@ public final class GroupState {
         return highestPartner;
     }
 
+    public Moves moves() {
+        return moves;
+    }
+
     public Undecided undecided() {
         return undecided;
     }
@@ -93,7 +99,9 @@ public final class GroupState {
 
     /** Returns about how much of the heap its shares take. */
     public long heldBytes() {
-        return shares.values().stream().mapToLong(ShareObjects::heldBytes).sum();
+        return Stream.concat(shares.values().stream(), moves.inTransit.values().stream())
+                .mapToLong(ShareObjects::heldBytes)
+                .sum();
     }
 
     public int shareCount() {

@@ -49,6 +49,11 @@ public final class Validator {
      * answer is final only once a batch that was proposed after the attempt's arrival has raised that.
      */
     public @Nullable Obstacle validate(Attempt attempt) {
+        // This comes first, as a snapshot of a share that is elsewhere may lie beyond all of this group's times.
+        Obstacle absence = state.moves.absenceIn(attempt);
+        if (absence != null) {
+            return absence;
+        }
         if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + BIRTH_SLACK_MICROS) {
             return new Obstacle(Denial.of(Denial.Reason.IMPOSSIBLE_TIME), false);
         }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLink;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.store.log.FeedStep;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FeedTailTest {
@@ -33,7 +34,9 @@ class FeedTailTest {
     void ofALargeTailOnlyTheLastFewMegabytesOutliveTheirAge() {
         var large = new FeedTail(64 << 20);
         for (long second = 1; second <= 30; second++) {
-            large.add(new FeedStep(second, second + 1, ClosedTimes.NONE, new byte[1 << 20]), Micros.ofSeconds(second));
+            large.add(
+                    new FeedStep(second, second + 1, ClosedTimes.NONE, new byte[1 << 20], List.of()),
+                    Micros.ofSeconds(second));
         }
 
         large.dropAddedBefore(Micros.ofSeconds(5));
@@ -44,6 +47,6 @@ class FeedTailTest {
     }
 
     private void add(long previousIndex, int bytes) {
-        tail.add(new FeedStep(previousIndex, previousIndex + 1, ClosedTimes.NONE, new byte[bytes]), 0);
+        tail.add(new FeedStep(previousIndex, previousIndex + 1, ClosedTimes.NONE, new byte[bytes], List.of()), 0);
     }
 }

@@ -1,0 +1,153 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.shares.SharePiece;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.Moves;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The target's part in the moves of shares: it pulls each from its source, and has the seal made when little is left to pull.
+ *
+ * <p>A piece is asked for only when the one before has been applied, so a move takes at most one small command of each batch. All that
+ * must last is in the log, and a new leader starts with a new pass.
+ */
+final class Arrivals {
+    private final GroupContext context;
+    private final Moves moves;
+    private final Batcher batcher;
+    private final Map<Integer, Pull> pulls = new TreeMap<>();
+
+    Arrivals(GroupContext context, Moves moves, Batcher batcher) {
+        this.context = context;
+        this.moves = moves;
+        this.batcher = batcher;
+    }
+
+    /** Takes the shares that the directory has moving to this group, at every tick. */
+    void pursue(List<ShareEntry> incoming) {
+        pulls.values().removeIf(pull -> pull.isOver() || incoming.stream().noneMatch(pull::isFor));
+        for (ShareEntry share : incoming) {
+            pulls.computeIfAbsent(share.id(), id -> new Pull(id, share.moves() + 1, share.group()))
+                    .tick();
+        }
+    }
+
+    void onPiece(ToGroup.Piece message) {
+        Pull pull = pulls.get(message.piece().share());
+        if (pull != null) {
+            pull.take(message);
+        }
+    }
+
+    private final class Pull {
+        private final int share;
+        private final int move;
+        private final int source;
+
+        /** The request that is unanswered, or null between passes and while a piece is being logged. */
+        private ToGroup.@Nullable AskPiece asked;
+
+        private boolean logging;
+        private long index;
+        private long askedAtMicros;
+        private long patienceMicros = context.settings().askForVotesMicros();
+        private int repeats;
+        private int piecesOfLastPass = Integer.MAX_VALUE;
+
+        /** Whether further passes would not make the last one shorter. */
+        private boolean caughtUp;
+
+        Pull(int share, int move, int source) {
+            this.share = share;
+            this.move = move;
+            this.source = source;
+        }
+
+        boolean isFor(ShareEntry entry) {
+            return entry.id() == share && entry.moves() + 1 == move;
+        }
+
+        boolean isOver() {
+            Moves.Place place = moves.placeOf(share);
+            return place.move() > move || (place.move() == move && place.stage() != Moves.Stage.ARRIVING);
+        }
+
+        void tick() {
+            if (logging || isOver()) {
+                return;
+            }
+            if (asked == null) {
+                startPass();
+            } else if (context.nowMicros() - askedAtMicros >= patienceMicros) {
+                // A source whose leader has changed knows nothing of the pass. A slow link only needs more time.
+                patienceMicros =
+                        Math.min(2 * patienceMicros, context.settings().parkAfterMicros() + patienceMicros / 2);
+                if (asked.number() > 0 && ++repeats > 2) {
+                    startPass();
+                } else {
+                    ask(asked);
+                }
+            }
+        }
+
+        private void startPass() {
+            Moves.Place place = moves.placeOf(share);
+            long since = place.move() == move ? place.time() : 0;
+            long pass = context.loop().random().nextLong();
+            repeats = 0;
+            ask(new ToGroup.AskPiece(pass, share, move, context.group(), since, 0, caughtUp));
+        }
+
+        private void ask(ToGroup.AskPiece ask) {
+            asked = ask;
+            askedAtMicros = context.nowMicros();
+            context.sendToGroup(source, ask);
+        }
+
+        void take(ToGroup.Piece message) {
+            ToGroup.AskPiece ask = asked;
+            SharePiece piece = message.piece();
+            if (ask == null || ask.pass() != message.pass() || ask.number() != piece.number()) {
+                return;
+            }
+            asked = null;
+            patienceMicros = context.settings().askForVotesMicros() + 2 * (context.nowMicros() - askedAtMicros);
+            repeats = 0;
+            // Either way the next tick starts another pass. Once the share is sealed, it must arrive however full the
+            // heap is.
+            if ((piece.number() > 0 && message.index() != index)
+                    || (context.heap().isClusterFull() && !piece.sealed())) {
+                return;
+            }
+            index = message.index();
+            logging = true;
+            batcher.log(new Command.TakePiece(piece), Haste.NEXT, unused -> onLogged(ask, piece));
+        }
+
+        private void onLogged(ToGroup.AskPiece ask, SharePiece piece) {
+            logging = false;
+            if (isOver()) {
+                return;
+            }
+            if (!piece.last()) {
+                ask(new ToGroup.AskPiece(
+                        ask.pass(), share, move, ask.target(), ask.since(), piece.number() + 1, false));
+                return;
+            }
+            int pieces = piece.number() + 1;
+            boolean sealWasPutOff = caughtUp;
+            caughtUp = pieces == 1 || pieces >= piecesOfLastPass;
+            piecesOfLastPass = pieces;
+            if (!(sealWasPutOff && caughtUp)) {
+                startPass();
+            }
+        }
+    }
+}

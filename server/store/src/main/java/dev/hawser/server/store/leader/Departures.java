@@ -1,0 +1,115 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.feed.Copies;
+import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.Moves;
+import dev.hawser.server.store.safety.Prepared;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The source's part in the moves of shares. {@link Moves} has the rules, and this class only finds a moment for the seal.
+ *
+ * <p>A share can be sealed only while no prepared attempt touches it, and a busy one may never be so by chance. So new attempts on it are
+ * held back until the prepared ones are decided. A move may wait and writers may not, so if that takes long they are let in again, and
+ * the target is given an ordinary pass. It keeps asking.
+ */
+final class Departures {
+    /** Holds that fail take about this small a part of the writers' time. */
+    private static final int REST_FACTOR = 10;
+
+    private final GroupContext context;
+    private final Moves moves;
+    private final Batcher batcher;
+    private final Copies copies;
+    private final Map<Integer, Hold> holds = new TreeMap<>();
+    private long restsUntilMicros = Long.MIN_VALUE;
+
+    /** A share whose new attempts wait for its seal, and the request that waits with them. */
+    private static final class Hold {
+        final long sinceMicros;
+        int server;
+        ToGroup.AskPiece ask;
+        boolean sealing;
+
+        Hold(int server, ToGroup.AskPiece ask, long sinceMicros) {
+            this.server = server;
+            this.ask = ask;
+            this.sinceMicros = sinceMicros;
+        }
+    }
+
+    Departures(GroupContext context, Moves moves, Batcher batcher, Copies copies) {
+        this.context = context;
+        this.moves = moves;
+        this.batcher = batcher;
+        this.copies = copies;
+    }
+
+    void onAsk(int server, ToGroup.AskPiece ask) {
+        // Writers wait for the last pass, so that must not be a whole copy.
+        Moves.Pass pass = ask.sealing() ? moves.passFor(ask.share(), ask.move(), ask.since()) : null;
+        boolean wantsSeal = pass != null && !pass.sealed() && pass.since() > 0;
+        Hold hold = holds.get(ask.share());
+        if (wantsSeal && hold != null) {
+            hold.server = server;
+            hold.ask = ask;
+        } else if (wantsSeal
+                && context.nowMicros() >= restsUntilMicros
+                && moves.preparedOn(ask.share()).noneMatch(Prepared::isParked)) {
+            holds.put(ask.share(), new Hold(server, ask, context.nowMicros()));
+            recheck();
+        } else {
+            copies.onAsk(server, ask);
+        }
+    }
+
+    /** Tells whether an attempt that has waited so long should go on waiting for one of its shares to leave or to arrive. */
+    boolean holdsBack(Attempt attempt, long waitedMicros) {
+        return (!holds.isEmpty() && Moves.touches(attempt, holds::containsKey))
+                || (moves.touchesAny(attempt, Moves.Stage.ARRIVING) && waitedMicros < patienceMicros());
+    }
+
+    /** Seals the shares that have come free, and ends the holds that are over. */
+    void recheck() {
+        if (!holds.isEmpty()) {
+            holds.values().removeIf(this::advance);
+        }
+    }
+
+    /** Takes the hold's next step, and tells whether it is over. */
+    private boolean advance(Hold hold) {
+        ToGroup.AskPiece ask = hold.ask;
+        if (hold.sealing) {
+            return false;
+        }
+        if (moves.mayLeave(ask.share(), ask.move())) {
+            if (moves.preparedOn(ask.share()).findAny().isEmpty()) {
+                // An attempt that is on its way into the log may still spoil this.
+                hold.sealing = true;
+                batcher.log(
+                        new Command.SealShare(ask.share(), ask.move(), ask.target()),
+                        Haste.NEXT,
+                        unused -> hold.sealing = false);
+                return false;
+            }
+            if (context.nowMicros() - hold.sinceMicros < patienceMicros()) {
+                return false;
+            }
+            // It is random, as two groups that seal at once can each hold back what the other waits for.
+            restsUntilMicros =
+                    context.nowMicros() + context.loop().random().nextLong(2 * REST_FACTOR * patienceMicros());
+        }
+        copies.onAsk(hold.server, ask);
+        return true;
+    }
+
+    /** A prepared attempt is decided within a few rounds, unless a vote is lost. */
+    private long patienceMicros() {
+        return context.settings().askForVotesMicros() + 2 * batcher.lastRoundMicros();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.hawser.simulation.faults;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.simulation.acts.Stage;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Violation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+
+/** An operator who keeps moving shares between the first groups, through whatever faults there are, and at times calls a move off. */
+public final class Mover {
+    private final SimulatedCluster cluster;
+    private final List<String> shares;
+    private final Dice dice;
+    private final SimulatedClient console;
+    private final Timer ordering;
+    private int unanswered;
+
+    public Mover(SimulatedCluster cluster, List<String> shares, Dice dice) {
+        this.cluster = cluster;
+        this.shares = shares;
+        this.dice = dice;
+        console = cluster.newClient(0);
+        ordering = console.loop().every(dice.scaled(Micros.ofMillis(50), Micros.ofMillis(1_000)), this::orderAnyMove);
+    }
+
+    public void stop() {
+        ordering.cancel();
+    }
+
+    /** Demands that the moves under way end, and then takes each share to the group that the function gives it. */
+    public void putBack(ToIntFunction<String> groupOf) {
+        cluster.await(() -> unanswered == 0, Micros.ofSeconds(20), () -> "the mover's orders are answered");
+        awaitMoves();
+        for (String share : shares) {
+            cluster.await(order(share, groupOf.applyAsInt(share)), Stage.RECOVERY_MICROS, share + " is ordered back");
+        }
+        awaitMoves();
+        console.hawser().close();
+    }
+
+    private void orderAnyMove() {
+        if (unanswered < shares.size()) {
+            unanswered++;
+            console.when(
+                    order(dice.pick(shares), dice.between(1, cluster.shape().groups())), (reply, failure) -> {
+                        unanswered--;
+                        cluster.timeline().note(() -> "mover: " + (reply != null ? reply : failure));
+                    });
+        }
+    }
+
+    private CompletableFuture<String> order(String share, int group) {
+        return console.hawser().adminAsync("move", Json.write(Order.forMove(share, group)));
+    }
+
+    private void awaitMoves() {
+        long endMicros = cluster.timeline().nowMicros() + 2 * Stage.RECOVERY_MICROS;
+        for (var moving = movingShares(); !moving.isEmpty(); moving = movingShares()) {
+            Violation.require(
+                    cluster.timeline().nowMicros() < endMicros, () -> "these moves do not end: " + movingShares());
+            cluster.timeline().runFor(Micros.ofMillis(100));
+        }
+    }
+
+    private List<ClusterStatus.MovingShare> movingShares() {
+        String reply =
+                cluster.await(console.hawser().adminAsync("status", "{}"), Stage.RECOVERY_MICROS, "the status comes");
+        return Json.read(reply, ClusterStatus.class).movingShares();
+    }
+}
