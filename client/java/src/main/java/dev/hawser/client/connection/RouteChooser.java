@@ -123,7 +123,7 @@ final class RouteChooser {
     /** If a group is down or overloaded, all its processes get here together. So they ask at random times, and ever more rarely. */
     private void onShareOutOfReach() {
         memory.healthyTicks = 0;
-        int waitTicks = Math.max(memory.hopTicks, tuning.firstHopTicks());
+        int waitTicks = Math.max(1, Math.max(memory.hopTicks, tuning.firstHopTicks()));
         if (ticksToHop == 0) {
             ticksToHop = waitTicks + loop.random().nextInt(waitTicks);
         }
