@@ -18,7 +18,7 @@ from pathlib import Path
 LIBRARY_AND_SERVER = r"(kernel|net|client|replication|server|core/\w+|client/java|server/(?!launch/)\w+)/src/main/java/"
 AROUND_THEM = r"(cli|launch|metrics|testkit|server/launch|client/(?!java/)[\w-]+)/src/main/java/"
 TYPESCRIPT = r"(web/client|client/typescript)/src/"
-TUNING_RECORDS = "ClientTuning ConnectionTuning Silence StoreSettings GatewaySettings AffinitySettings ReplicationSettings".split()
+TUNING_RECORDS = "ClientTuning ConnectionTuning Silence StoreSettings GatewaySettings AffinitySettings ReplicationSettings BalanceSettings".split()
 
 CONSTANT = r"static final (?:byte|short|int|long|float|double|Duration) ([A-Z][A-Z0-9_]*) ="
 FIXED_TIME = r"(?<!_PER)_(NANOS|MICROS|MILLIS|SECONDS)$"

@@ -1,12 +1,11 @@
 package dev.hawser.server;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import java.util.function.BooleanSupplier;
 
 /** Waits on a loop for something that may never happen. */
-record BoundedWait(Loop loop, long micros) {
-    private static final long POLL_MICROS = Micros.ofMillis(20);
+record BoundedWait(Loop loop, Silence silence, long micros) {
 
     /** Takes the next step once the condition holds, or the patience has run out. */
     void await(BooleanSupplier condition, Runnable nextStep) {
@@ -17,7 +16,7 @@ record BoundedWait(Loop loop, long micros) {
         if (condition.getAsBoolean() || loop.nowMicros() >= deadlineMicros) {
             nextStep.run();
         } else {
-            loop.schedule(POLL_MICROS, () -> poll(condition, deadlineMicros, nextStep));
+            loop.schedule(silence.tickMicros() / 5, () -> poll(condition, deadlineMicros, nextStep));
         }
     }
 }

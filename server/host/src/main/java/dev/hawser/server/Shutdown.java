@@ -44,7 +44,8 @@ final class Shutdown {
         control.loop().execute(() -> {
             if (!begun) {
                 begun = true;
-                new BoundedWait(control.loop(), drainMicros()).await(drainGateway()::isDone, this::handOver);
+                new BoundedWait(control.loop(), control.paths().silence(), drainMicros())
+                        .await(drainGateway()::isDone, this::handOver);
             }
         });
         return halted;
@@ -73,7 +74,10 @@ final class Shutdown {
         if (replicas != null) {
             replicas.beginStopping();
         }
-        new BoundedWait(control.loop(), control.paths().silence().patienceMicros())
+        new BoundedWait(
+                        control.loop(),
+                        control.paths().silence(),
+                        control.paths().silence().patienceMicros())
                 .await(() -> replicas == null || !replicas.isHandingOver(), this::halt);
     }
 

@@ -6,7 +6,6 @@ import dev.hawser.client.connection.Connection;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -34,7 +33,7 @@ public final class Intake {
     /** So many ids leave a hello room for any usual token. */
     private static final int MAX_NAMED_SHARES = 2_048;
     /** How long the view follows only the main session, after that has sent a catch-up which could not be used. */
-    private static final long MAIN_ONLY_MICROS = Micros.ofSeconds(30);
+    private static final int MAIN_ONLY_TICKS = 120;
 
     private final Views views;
     private final Connection connection;
@@ -125,7 +124,8 @@ public final class Intake {
         inMainFrame = true;
         if (section.kind() != Section.Kind.ENTRIES && (isAhead() || received() < mainOnlyUntilView)) {
             // A slow link gets one catch-up after another, and each would else cost it a new session.
-            mainOnlyUntilView = received() + MAIN_ONLY_MICROS;
+            mainOnlyUntilView =
+                    received() + MAIN_ONLY_TICKS * connection.tuning().tickMicros();
         }
         if (!isAhead()) {
             views.onSection(section);

@@ -2,6 +2,7 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.ServerSettings;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.world.Dice;
@@ -102,6 +103,10 @@ public record Shape(
                 drawStore(dice),
                 drawGateway(dice),
                 drawReplication(dice));
+    }
+
+    ServerSettings applyTo(ServerSettings settings) {
+        return settings.withStore(store).withGateway(gateway).withReplication(replication);
     }
 
     String zoneOf(int server) {

@@ -133,8 +133,7 @@ public final class SimulatedCluster {
 
     /** Returns the settings for a server that is starting. */
     ServerSettings tune(ServerSettings untuned) {
-        ServerSettings usual =
-                untuned.withStore(shape.store()).withGateway(shape.gateway()).withReplication(shape.replication());
+        ServerSettings usual = shape.applyTo(untuned);
         return drawsServerTunings ? ServerTunings.draw(usual, dice) : usual;
     }
 

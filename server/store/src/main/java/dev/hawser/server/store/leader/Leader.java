@@ -83,7 +83,7 @@ public final class Leader {
         exchange = new VoteExchange(context, state, voter, batcher, margins);
         turns = new Turns(
                 state, new TurnsHost(), context.settings(), context.paths().silence());
-        hotKeys = new HotKeys(context.settings().hotGapMicros());
+        hotKeys = new HotKeys(context.settings().hotGapMicros(), context.paths().silence());
         copies = new Copies(context, state, tail);
         departures = new Departures(context, state.moves(), batcher, copies);
         arrivals = new Arrivals(context, state.moves(), batcher);

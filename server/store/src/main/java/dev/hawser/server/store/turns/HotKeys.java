@@ -3,7 +3,7 @@ package dev.hawser.server.store.turns;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import java.util.ArrayList;
@@ -20,19 +20,21 @@ public final class HotKeys {
     private static final int MAX_CLAIMS_COUNTED = 8;
 
     /** Each handoff adds some heat, which is counted as the time that it takes to drain away. */
-    private static final long HOT_MICROS = Micros.ofMillis(500);
+    private static final int HOT_TICKS = 5;
 
-    private static final long MAX_HEAT_MICROS = Micros.ofSeconds(3);
+    private static final int MAX_HEAT_TICKS = 30;
 
     private record Heat(long lastOrigin, long coldAtMicros) {}
 
+    private final Silence silence;
     private final long gapMicros;
 
     /** The claim that was granted longest ago comes first. */
     private final Map<Claim, Heat> heats = new LinkedHashMap<>();
 
     /** A key gets hot while its handoffs are less than the gap apart. */
-    public HotKeys(long gapMicros) {
+    public HotKeys(long gapMicros, Silence silence) {
+        this.silence = silence;
         this.gapMicros = gapMicros;
     }
 
@@ -44,7 +46,7 @@ public final class HotKeys {
             if (claim.mode() == Claim.Mode.WRITE
                     && claim.span() instanceof Key key
                     && counted++ < MAX_CLAIMS_COUNTED
-                    && warm(claim, turn.id().origin(), nowMicros) > HOT_MICROS) {
+                    && warm(claim, turn.id().origin(), nowMicros) > silence.microsOf(HOT_TICKS)) {
                 hot.add(new ToLane.HotKey(turn.id(), claim.share(), key));
             }
         }
@@ -58,7 +60,7 @@ public final class HotKeys {
                         part.writes().stream().map(write -> new Claim(part.share(), write.key(), Claim.Mode.WRITE)))
                 .limit(MAX_CLAIMS_COUNTED)
                 .map(heats::get)
-                .anyMatch(heat -> heat != null && heat.coldAtMicros - nowMicros > HOT_MICROS);
+                .anyMatch(heat -> heat != null && heat.coldAtMicros - nowMicros > silence.microsOf(HOT_TICKS));
     }
 
     private long warm(Claim claim, long origin, long nowMicros) {
@@ -69,7 +71,7 @@ public final class HotKeys {
         } else if (heats.size() == MAX_TRACKED) {
             heats.remove(heats.keySet().iterator().next());
         }
-        heats.put(claim, new Heat(origin, nowMicros + Math.min(heatMicros, MAX_HEAT_MICROS)));
+        heats.put(claim, new Heat(origin, nowMicros + Math.min(heatMicros, silence.microsOf(MAX_HEAT_TICKS))));
         return heatMicros;
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class HotKeysTest {
-    private final HotKeys hotKeys = new HotKeys(Micros.ofMillis(50));
+    private final HotKeys hotKeys = new HotKeys(Micros.ofMillis(50), Silence.SHIPPED);
     private long nowMicros;
 
     @Test
