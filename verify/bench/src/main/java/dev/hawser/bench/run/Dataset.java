@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A workload's shares, as one process loads and audits them. It holds only a few at a time. */
 public final class Dataset {
@@ -46,10 +46,10 @@ public final class Dataset {
         }
         // In one call, as the guide to operations advises. They are empty, so opening them all costs nothing.
         hawser.create(names).forEach(Share::close);
-        inBatches(hawser::open, (first, shares) -> {
+        inBatches((numbers, shares) -> {
             List<CompletableFuture<? extends Outcome<?>>> loads = new ArrayList<>();
             for (int i = 0; i < shares.size(); i++) {
-                int share = first + i;
+                int share = numbers.get(i);
                 Holdings holdings = Holdings.of(shares.get(i));
                 loads.add(hawser.runAsync(tx -> workload.load(tx, share, holdings)));
             }
@@ -67,13 +67,13 @@ public final class Dataset {
     long audit(Measurements findings) {
         var census = new Census();
         var tally = new AtomicLong();
-        inBatches(hawser::open, (first, shares) -> {
+        inBatches((numbers, shares) -> {
             Snapshot view = hawser.snapshot();
             for (int i = 0; i < shares.size(); i++) {
-                Contents contents = Contents.read(first + i, Holdings.of(shares.get(i)), view);
+                Contents contents = Contents.read(numbers.get(i), Holdings.of(shares.get(i)), view);
                 census.add(contents);
                 tally.addAndGet(contents.tally());
-                findings.evidence.onFinalCopy(first + i, contents.digest());
+                findings.evidence.onFinalCopy(numbers.get(i), contents.digest());
             }
         });
         census.fault(names.size(), workload.containers())
@@ -81,10 +81,15 @@ public final class Dataset {
         return tally.get();
     }
 
-    private void inBatches(Function<List<String>, List<Share>> opener, BiConsumer<Integer, List<Share>> user) {
-        for (int first = 0; first < names.size(); first += SHARES_AT_ONCE) {
-            List<Share> shares = opener.apply(names.subList(first, Math.min(names.size(), first + SHARES_AT_ONCE)));
-            user.accept(first, shares);
+    /** Neighbours tend to be in one group, so a batch takes shares that lie far apart, and all groups work at once. */
+    private void inBatches(BiConsumer<List<Integer>, List<Share>> user) {
+        int batches = (names.size() + SHARES_AT_ONCE - 1) / SHARES_AT_ONCE;
+        for (int batch = 0; batch < batches; batch++) {
+            List<Integer> numbers = IntStream.iterate(batch, number -> number < names.size(), number -> number + batches)
+                    .boxed()
+                    .toList();
+            List<Share> shares = hawser.open(numbers.stream().map(names::get).toList());
+            user.accept(numbers, shares);
             shares.forEach(Share::close);
         }
     }
