@@ -16,6 +16,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [steady-overload](steady-overload.md) | Why did the rate swing by half in an overload? |
 | **Views** | |
 | [frames](frames.md) | How does a gateway feed thousands of views in bounded memory? |
+| [filtered-feeds](filtered-feeds.md) | How is a gateway fed only the shares that it holds? |
 | [closed-times](closed-times.md) | Who must wait for an undecided commit? |
 | [pledges](pledges.md) | How can a leader close time without logging it? |
 | [client-views](client-views.md) | Which structure lets a process apply frames and keep old snapshots cheaply? Should values leave the heap? |
@@ -49,6 +50,9 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [racing-turns](racing-turns.md) | Why does a slower machine cost the hot header seconds, and what can a leader do about a late holder? |
 | [shortcut](shortcut.md) | How can a turn skip its gateway, and the process still have one view? |
 | [typescript-shortcuts](typescript-shortcuts.md) | Where may a browser's shortcut go, and what else differs from Java's? |
+| [handoff](handoff.md) | How does a hot object change hands without waiting for other groups? |
+| [commit-path](commit-path.md) | Should a commit go through its gateway, or straight to the leaders? |
+| [slow-leaders](slow-leaders.md) | What is done about a server that is up, but slow? |
 | [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |
 | **Speed on one machine** | |
 | [baseline](baseline.md) | How fast was the first whole version, and those that followed? |
