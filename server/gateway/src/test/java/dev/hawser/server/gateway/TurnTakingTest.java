@@ -87,14 +87,17 @@ class TurnTakingTest {
     void aTurnThatOneLeaderHasPassedOverHoldsNoKeysAtAnother() {
         TxId id = ask(process, 0, yard, berth);
         ready(scene.second, id, 0);
-        scene.runMillis(10_000);
-        scene.first.take(QueueForTurn.class);
-        assertThat(scene.second.take(LeaveTurn.class)).isEmpty();
+        scene.runMillis(400);
+        assertThat(scene.second.take(LeaveTurn.class)).hasSize(1);
+        ready(scene.first, id, 0);
+        scene.runMillis(9_600);
+        scene.second.take(QueueForTurn.class);
+        assertThat(scene.first.take(LeaveTurn.class)).isEmpty();
 
         scene.runMillis(400);
 
-        assertThat(scene.first.take(QueueForTurn.class)).isEmpty();
-        assertThat(scene.second.take(LeaveTurn.class)).hasSize(1);
+        assertThat(scene.second.take(QueueForTurn.class)).isEmpty();
+        assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
         assertThat(process.take(TurnGranted.class)).isEmpty();
     }
 
@@ -136,6 +139,7 @@ class TurnTakingTest {
         ready(scene.second, id, 0);
         scene.runMillis(3_000);
         ready(scene.first, id, 0);
+        ready(scene.second, id, 0);
         scene.runMillis(999);
         assertThat(scene.first.take(LeaveTurn.class)).isEmpty();
         scene.runMillis(2);

@@ -85,7 +85,8 @@ public final class Dataset {
     private void inBatches(BiConsumer<List<Integer>, List<Share>> user) {
         int batches = (names.size() + SHARES_AT_ONCE - 1) / SHARES_AT_ONCE;
         for (int batch = 0; batch < batches; batch++) {
-            List<Integer> numbers = IntStream.iterate(batch, number -> number < names.size(), number -> number + batches)
+            List<Integer> numbers = IntStream.iterate(
+                            batch, number -> number < names.size(), number -> number + batches)
                     .boxed()
                     .toList();
             List<Share> shares = hawser.open(numbers.stream().map(names::get).toList());

@@ -2,6 +2,8 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,5 +34,26 @@ class TurnsAcrossGroupsTest {
         }
 
         assertThat(crowd.longestWaitMillis()).isLessThan(150);
+    }
+
+    @Test
+    void aTurnThatWaitsLongInOneGroupLetsGoOfItsKeysInTheOther() {
+        Writers queue = new Writers(story, 40).repeat("hot", (writer, tx) -> {
+            writer.rewrite(tx, "share0", "hot");
+            writer.thinkMillis(50);
+        });
+        Writers movers = new Writers(story, 1).repeat("both", (writer, tx) -> {
+            writer.rewrite(tx, "share0", "hot");
+            writer.rewrite(tx, "share1", "quiet");
+            writer.thinkMillis(50);
+        });
+        Writers bystanders =
+                new Writers(story, 1).repeat("quiet", (writer, tx) -> writer.rewrite(tx, "share1", "quiet"));
+
+        story.passMillis(8_000);
+        List.of(bystanders, movers, queue).forEach(Writers::finish);
+
+        assertThat(movers.longestWaitMillis()).isBetween(1_500L, 3_000L);
+        assertThat(bystanders.longestWaitMillis()).isLessThan(600);
     }
 }

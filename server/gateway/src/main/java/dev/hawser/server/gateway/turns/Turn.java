@@ -40,9 +40,10 @@ final class Turn {
     private final boolean isLong;
     private Scope scope;
 
-    /** The group that has put it off. Until it is ready there, it queues in no other. */
+    /** The group in which it must wait long. Until it is ready there, it queues in no other. */
     private @Nullable Integer putOffIn;
 
+    private boolean hasConfinedWait;
     private boolean isOver;
     private long readyTime;
     private long askedAtMicros;
@@ -145,7 +146,7 @@ final class Turn {
         }
     }
 
-    /** Lets go of the other groups' keys, which would else lie idle for as long as this group's rest lasts. */
+    /** Lets go of the other groups' keys, which would else lie idle for as long as the wait in this group lasts. */
     void putOff(int group) {
         if (putOffIn == null && notReady.contains(group)) {
             putOffIn = group;
@@ -226,7 +227,19 @@ final class Turn {
             // One leader has passed it over, and another may be holding keys for it.
             leave();
         } else if (nowMicros - askedAtMicros >= routes.silence().resendMicros()) {
+            confineWait();
             repeat(nowMicros);
+        }
+    }
+
+    /**
+     * Keeps a long queue in one group from spreading to the writers of this turn's keys in the others. It does so once, as slow holders
+     * in two groups could else pass it back and forth for ever.
+     */
+    private void confineWait() {
+        if (!hasConfinedWait && putOffIn == null && scope != Scope.ONE_GROUP && !notReady.isEmpty()) {
+            hasConfinedWait = true;
+            putOff(notReady.iterator().next());
         }
     }
 
@@ -279,7 +292,7 @@ final class Turn {
         for (int group : requests.keySet()) {
             if (validating.contains(group)) {
                 later.add(group);
-            } else {
+            } else if (queuesIn(group)) {
                 routes.send(group, leave);
             }
         }
