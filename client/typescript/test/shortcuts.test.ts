@@ -336,6 +336,20 @@ describe('a shortcut', () => {
     expect(gateway.take('submit')).toEqual(attempt);
   });
 
+  test('hands over an attempt with the group that it named, and only the next attempt follows a move', async () => {
+    const { gateway, leader, submitByShortcut } = await hotYard();
+    await gateway.say(wire.moved(YARD, 3));
+    const { attempt } = await submitByShortcut();
+    await leader.say(wire.moved(YARD, 4), wire.refused(attempt, UNAVAILABLE));
+    expect(attempt.groups).toEqual([3]);
+    expect(gateway.take('submit')).toEqual(attempt);
+
+    await gateway.say(wire.deniedAsMoved(attempt));
+    await gateway.say(grantBy(gateway));
+
+    expect(gateway.take('submit')).toMatchObject({ number: 2, groups: [4] });
+  });
+
   test('does not have the last word by refusing', async () => {
     const { gateway, leader, submitByShortcut } = await hotYard();
     const { call, attempt } = await submitByShortcut();

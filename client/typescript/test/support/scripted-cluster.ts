@@ -99,6 +99,9 @@ export const wire = {
     writeId(new Writer().byte(10), id).varint(number).byte(code).string('No'),
   granted: ({ id, number }: Named) => writeId(new Writer().byte(11), id).varint(number).varint(7).varint(1_000_000),
   hotKey: (share: number, key: string, gateway: string) => new Writer().byte(16).varint(share).key(key).string(gateway),
+  moved: (share: number, group: number) => new Writer().byte(34).varint(share).varint(group),
+  deniedAsMoved: ({ id, number }: Named) =>
+    writeId(new Writer().byte(9), id).varint(number).varint(7).byte(12).varint(0).key(''),
   closing: () => new Writer().byte(18),
   turnIsNext: () => new Writer().byte(20),
   excerpt(share: number, through: number, entries: Writer[]) {
@@ -125,7 +128,8 @@ function readSent(input: Reader) {
       } as const;
     case 3:
       return { kind: 'close', share: input.varint() } as const;
-    case 5: {
+    case 5:
+    case 34: {
       const head = { id: readId(input), number: input.varint(), rank: input.varint(), snapshot: input.varint() };
       input.varint();
       input.list(() => [
@@ -134,7 +138,7 @@ function readSent(input: Reader) {
         expect(input.varint(), 'guards').toBe(0),
         input.list(readChange),
       ]);
-      return { kind: 'submit', ...head } as const;
+      return { kind: 'submit', ...head, groups: kind === 34 ? input.list(readInt) : [] } as const;
     }
     case 6: {
       const head = { id: readId(input), number: input.varint(), rank: input.varint() };

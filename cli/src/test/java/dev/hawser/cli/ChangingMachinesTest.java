@@ -3,6 +3,8 @@ package dev.hawser.cli;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Hawser;
+import dev.hawser.SharedCounter;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Folders;
 import dev.hawser.server.admin.ClusterStatus;
@@ -55,6 +57,28 @@ class ChangingMachinesTest {
                     hawser("status", "-c", cluster.addresses(), "--json").succeeded(), ClusterStatus.class);
             assertThat(status.groups()).extracting(GroupStatus::wanted).containsOnly(List.of(2, 4, 5));
             assertThat(status.groups().get(4).commits()).isPositive();
+        }
+    }
+
+    @Test
+    void aShareIsMovedToAnotherGroup() throws Exception {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(2))) {
+            Hawser client = cluster.connect();
+            SharedCounter moves = client.create("yard").counter("moves");
+            client.run(tx -> moves.add(tx, 1));
+
+            assertThat(hawser("move", "-c", cluster.addresses(), "yard", 3).failed())
+                    .contains("groups 1 to 2");
+            assertThat(hawser("move", "-c", cluster.addresses(), "berth", 2).failed())
+                    .contains("no share 'berth'");
+            assertThat(hawser("move", "-c", cluster.addresses(), "yard", 2).succeeded())
+                    .contains("from group 1 to group 2", "has ended");
+            client.run(tx -> moves.add(tx, 1));
+
+            assertThat(moves.get(client.snapshot())).isEqualTo(2);
+            ClusterStatus status = Json.read(
+                    hawser("status", "-c", cluster.addresses(), "--json").succeeded(), ClusterStatus.class);
+            assertThat(status.groups()).extracting(GroupStatus::objects).containsExactly(0L, 0L, 1L);
         }
     }
 

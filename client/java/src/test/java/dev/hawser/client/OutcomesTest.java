@@ -97,6 +97,22 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
+    void everyCopyOfAnAttemptNamesTheSameGroupAndOnlyTheNextAttemptFollowsAMove() {
+        gateway.send(new ToProcess.Moved(YARD, 2));
+        rewriteSlot("!");
+        ToGateway.Submit first = gateway.take(ToGateway.Submit.class);
+        gateway.send(new ToProcess.Moved(YARD, 3));
+        reconnect();
+        assertThat(first.groups()).containsExactly(2);
+        assertThat(gateway.take(ToGateway.Submit.class).groups()).containsExactly(2);
+
+        gateway.send(new ToProcess.Denied(first.attempt().id(), 1, 7, Denial.of(Denial.Reason.MOVED)));
+        ToGateway.AskTurn ask = gateway.take(ToGateway.AskTurn.class);
+        gateway.send(new ToProcess.TurnGranted(ask.id(), ask.request(), 7, 1_000_000));
+        assertThat(gateway.take(ToGateway.Submit.class).groups()).containsExactly(3);
+    }
+
+    @Test
     void theSameAttemptIsSentAfterAReconnectAndARefusalOfThatCopyProvesNothing() {
         var call = rewriteSlot("!");
         Attempt attempt = submitted();

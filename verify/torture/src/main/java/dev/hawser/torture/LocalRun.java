@@ -9,6 +9,7 @@ import dev.hawser.rig.Network.Node;
 import dev.hawser.rig.Waits;
 import dev.hawser.rig.Zones;
 import dev.hawser.torture.changes.Changes;
+import dev.hawser.torture.changes.ShareMoves;
 import dev.hawser.torture.faults.Nemesis;
 import dev.hawser.torture.referee.Clients;
 import dev.hawser.torture.referee.Load;
@@ -54,6 +55,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
         Clients clients = referee.clients();
         var nemesis = new Nemesis(fleet, shape.replicas, network, clients, load.seed(), diary);
         var changes = new Changes(fleet, zones, nemesis, referee.hawser(), load, diary);
+        var moves = new ShareMoves(referee.hawser(), referee.shares(), load, diary);
         referee.demandRecovery();
         clients.demandCommits();
         long startNanos = System.nanoTime();
@@ -65,10 +67,13 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
                 nemesis.withoutAZone(referee::demandService);
             } else if (shape.changes) {
                 changes.next();
+            } else if (round % 2 == 0) {
+                moves.during(nemesis::round);
             } else {
                 nemesis.round();
             }
             referee.demandRecovery();
+            moves.demandEnd();
             clients.demandCommits();
         }
         nemesis.reportDeaths();

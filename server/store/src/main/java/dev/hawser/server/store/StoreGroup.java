@@ -97,7 +97,7 @@ public final class StoreGroup {
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
     }
 
-    /** See {@link Leader#pursueMoves}. A replica that does not lead does nothing. */
+    /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
     public List<ShareEntry> pursueMoves(Shares shares) {
         return leader == null ? List.of() : leader.pursueMoves(shares);
     }

@@ -54,7 +54,8 @@ public record Plan(
         OVERLOAD,
         SLOW_SERVER,
         LOSE_GROUP,
-        RESTART_ALL;
+        RESTART_ALL,
+        MOVE_HOT_SHARE;
 
         public boolean strikesServers() {
             return this == FREEZE_SERVER || this == SLOW_SERVER || this == LOSE_GROUP || endsServers();

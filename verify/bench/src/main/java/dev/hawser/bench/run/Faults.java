@@ -28,8 +28,8 @@ record Faults(
             case PAUSE_CONSOLES -> drivers.idle().ifPresent(this::pause);
             case RECONNECT -> cutConsoles();
             case OVERLOAD -> new Overload(timetable, drivers, measurements, audience).cause();
-            case SLOW_SERVER, LOSE_GROUP, RESTART_ALL ->
-                throw new IllegalArgumentException(fault + " is caused by ServerFault");
+            case SLOW_SERVER, LOSE_GROUP, RESTART_ALL, MOVE_HOT_SHARE ->
+                throw new IllegalArgumentException(fault + " has a class of its own");
         }
     }
 

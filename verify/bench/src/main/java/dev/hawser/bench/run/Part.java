@@ -117,6 +117,9 @@ public final class Part {
                     () -> {
                         if (serverFault != null) {
                             serverFault.cause(timetable, drivers, measurements, audience, isFirst());
+                        } else if (fault == Plan.Fault.MOVE_HOT_SHARE) {
+                            new HotShareMoves(hawser, plan.workload(), timetable, measurements, audience)
+                                    .cause(isFirst());
                         } else if (fault != null) {
                             new Faults(timetable, drivers, local, measurements, audience).cause(fault);
                         }

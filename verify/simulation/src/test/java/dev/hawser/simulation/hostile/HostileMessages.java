@@ -120,7 +120,13 @@ final class HostileMessages {
 
     ToGateway any() {
         if (dice.chance(0.5)) {
-            return new ToGateway.Submit(attempt());
+            Attempt attempt = attempt();
+            List<Integer> groups = dice.chance(0.8)
+                    ? List.of()
+                    : attempt.parts().stream()
+                            .map(part -> dice.oneOf(0, 1, 2, 3, 1_000))
+                            .toList();
+            return new ToGateway.Submit(attempt, groups);
         }
         return switch (dice.between(0, 15)) {
             case 0, 1, 2 -> askTurn();

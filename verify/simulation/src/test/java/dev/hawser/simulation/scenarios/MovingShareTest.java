@@ -27,6 +27,8 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.workload.Job;
 import dev.hawser.simulation.workload.Plan;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -152,14 +154,15 @@ class MovingShareTest {
 
     @Test
     void aCommitInDoubtKeepsTheShareWhereItIsButNotItsWritersWaiting() {
+        SimulatedClient writer = story.connect(MOVING);
         Runnable mend = story.loseBallotsTo(MOVING);
         List<ListId> lists = story.newLists(List.of(MOVING, "share2"));
         Job inDoubt = story.startAppending(sender, lists);
         story.passMillis(50);
         story.await(order(TARGET));
         for (int i = 0; i < 40; i++) {
-            // While the doubt holds views back, only the verdict can come soon.
-            Job job = story.startAppending(witness, story.newLists(List.of(MOVING)));
+            // Until the commit is parked, it holds the view back whether or not the share is moving.
+            Job job = story.startAppending(writer, story.newLists(List.of(MOVING)));
             story.cluster.await(
                     () -> job.fate() == Fate.COMMITTED,
                     i < 20 ? Micros.ofSeconds(3) : Micros.ofMillis(50),
@@ -240,7 +243,7 @@ class MovingShareTest {
         move(SOURCE);
         mend.run();
         bringBack.run();
-        story.recoverAndJudge(sender, witness, writer);
+        story.passMillis(3_000);
         move(TARGET);
         story.append(writer, lists);
         story.recoverAndJudge(sender, witness, writer);
@@ -282,6 +285,36 @@ class MovingShareTest {
         mend.run();
         bringBack.run();
         story.recoverAndJudge(sender, witness, writer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SOURCE, TARGET})
+    void aGroupThatIsForcedToGoOnWithoutItsLogTakesTheDirectorysWordForTheMove(int group) {
+        var lone = new Scenario(1, 4, 3);
+        lone.connect();
+        SimulatedClient console = lone.cluster.newClient(0);
+        SimulatedServer store = lone.leaderOf(lone.shares.get(group - 1));
+        lone.await(console.hawser().adminAsync("move", Json.write(Order.forMove(MOVING, TARGET))));
+        lone.passMillis(1_000);
+
+        store.swapDisk(new SimulatedDisk(new Dice(1)));
+        store.start();
+        lone.passMillis(3_000);
+        lone.await(console.hawser().adminAsync("force-rejoin", Json.write(Order.forGroup(null))));
+        lone.gateway().kill();
+        lone.gateway().start();
+        lone.cluster.awaitReady();
+
+        var writer = new Writer(lone, List.of(MOVING));
+        writer.repeat("add", tx -> writer.share(MOVING).counter("n").add(tx, 1));
+        lone.await(console.hawser().adminAsync("move", Json.write(Order.forMove(MOVING, SOURCE))));
+        lone.passMillis(1_000);
+        writer.stop();
+        lone.passMillis(100);
+        assertThat(lone.gateway().catalog().share(MOVING_ID))
+                .extracting(ShareEntry::group)
+                .isEqualTo(SOURCE);
+        assertThat(count(writer.client, "n")).isEqualTo(writer.commits).isPositive();
     }
 
     @Test

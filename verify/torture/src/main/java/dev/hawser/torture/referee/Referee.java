@@ -61,6 +61,10 @@ public final class Referee implements Closeable {
         return clients;
     }
 
+    public List<String> shares() {
+        return lists.shares();
+    }
+
     /** Returns a connection that no fault cuts. */
     public Hawser hawser() {
         return hawser;

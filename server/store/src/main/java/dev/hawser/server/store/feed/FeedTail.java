@@ -71,10 +71,13 @@ public final class FeedTail {
         var entries = new ByteWriter();
         for (long index = afterIndex; index < throughIndex; ) {
             FeedStep step = after(index);
-            if (step == null || entries.size() > AGELESS_BYTES) {
+            if (step == null) {
                 return null;
             }
             Slice ofStep = filter.applyTo(step.entries());
+            if (entries.size() + ofStep.length() > AGELESS_BYTES) {
+                return null;
+            }
             entries.writeRaw(ofStep.array(), ofStep.offset(), ofStep.length());
             index = step.index();
         }

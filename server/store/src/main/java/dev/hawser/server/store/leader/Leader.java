@@ -23,7 +23,6 @@ import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.GroupState;
-import dev.hawser.server.store.safety.Moves;
 import dev.hawser.server.store.safety.Stamps;
 import dev.hawser.server.store.safety.Voter;
 import dev.hawser.server.store.turns.HotKeys;
@@ -59,6 +58,7 @@ public final class Leader {
     private final Copies copies;
     private final Departures departures;
     private final Arrivals arrivals;
+    private final MoveOrders moveOrders;
     private final LatestTimes latestTimes;
     private final Forgetting forgetting;
     private final List<Runnable> onStop = new ArrayList<>();
@@ -87,6 +87,7 @@ public final class Leader {
         copies = new Copies(context, state, tail);
         departures = new Departures(context, state.moves(), batcher, copies);
         arrivals = new Arrivals(context, state.moves(), batcher);
+        moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals);
         admission = new Admission(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
 
@@ -163,35 +164,9 @@ public final class Leader {
         }
     }
 
-    /**
-     * Takes this group's next steps in the moves that a copy of the directory has, however old that is.
-     *
-     * @return the shares whose moves have ended with them in this group, which the directory should be told
-     */
+    /** See {@link MoveOrders#pursue}. */
     public List<ShareEntry> pursueMoves(Shares shares) {
-        int group = context.group();
-        Moves moves = state.moves();
-        arrivals.pursue(shares.moving().stream()
-                .filter(share -> share.movingTo() == group)
-                .toList());
-        List<ShareEntry> ended = new ArrayList<>();
-        for (ShareEntry share : shares.moving()) {
-            int move = share.moves() + 1;
-            Moves.Place place = moves.placeOf(share.id());
-            if (place.move() == move && place.stage() == Moves.Stage.HERE) {
-                ended.add(share);
-            } else if (share.callingOff() && share.group() == group && moves.mayLeave(share.id(), move)) {
-                batcher.log(new Command.KeepShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
-            }
-        }
-        for (int id : moves.sharesInTransit()) {
-            ShareEntry share = shares.get(id);
-            int move = moves.placeOf(id).move();
-            if (share != null ? share.moves() >= move : shares.deleted().contains(id)) {
-                batcher.log(new Command.FreeShare(id, move), Haste.LINGER, Batcher.Callback.NONE);
-            }
-        }
-        return ended;
+        return moveOrders.pursue(shares);
     }
 
     /** Returns the batch that the log is about to hand back. */

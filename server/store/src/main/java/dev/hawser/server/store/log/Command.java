@@ -151,6 +151,18 @@ public sealed interface Command {
         }
     }
 
+    /** Puts a share where the directory says that a move has left it, in a group that was forced to go on without that part of its log. */
+    record PlaceShare(int share, int move, int holder, boolean here) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(16)
+                    .writeVarint(share)
+                    .writeVarint(move)
+                    .writeVarint(holder)
+                    .writeBoolean(here);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -170,6 +182,7 @@ public sealed interface Command {
             case 13 -> new SealShare(in.readInt(), in.readInt(), in.readInt());
             case 14 -> new KeepShare(in.readInt(), in.readInt());
             case 15 -> new FreeShare(in.readInt(), in.readInt());
+            case 16 -> new PlaceShare(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

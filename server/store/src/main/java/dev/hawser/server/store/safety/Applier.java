@@ -131,6 +131,8 @@ public final class Applier {
             state.moves.keep(keep.share(), keep.move());
         } else if (command instanceof Command.FreeShare free) {
             state.moves.free(free.share(), free.move());
+        } else if (command instanceof Command.PlaceShare place) {
+            state.moves.place(place.share(), place.move(), place.holder(), place.here());
         }
         return null;
     }

@@ -207,6 +207,34 @@ public final class Moves {
         }
     }
 
+    /**
+     * Tells whether the state lacks the end of a move, which has left the share here or taken it away. The directory hears of an end only
+     * from a log, so that can be so only in a deposed leader, or after an operator has accepted the loss of data.
+     */
+    public boolean lacks(int share, int move, boolean here) {
+        Place place = placeOf(share);
+        return here
+                ? place.move < move || (place.move == move && place.stage == Stage.ARRIVING)
+                : place.move < move && place.stage == Stage.HERE;
+    }
+
+    /** Goes on with whatever is left of the share, as a group that has lost its log does with all others. */
+    void place(int share, int move, int holder, boolean here) {
+        if (!lacks(share, move, here) || preparedOn(share).findAny().isPresent()) {
+            return;
+        }
+        ShareObjects rest = inTransit.remove(share);
+        if (!here) {
+            state.shares.remove(share);
+        } else if (rest != null) {
+            state.shares.put(share, rest);
+            state.last = Math.max(state.last, rest.lastWrite());
+        }
+        places.put(
+                share,
+                here ? new Place(Stage.HERE, move, 0, 0, state.index) : new Place(Stage.GONE, move, holder, 0, 0));
+    }
+
     void free(int share, int move) {
         Place place = placeOf(share);
         if (place.move == move && inTransit.remove(share) != null) {
