@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CommitsTest {
@@ -94,6 +95,25 @@ class CommitsTest {
         scene.first.vote(attempt, new Vote.Yes(forged));
         process.takeOne(Committed.class);
         assertThat(scene.first.take(ToGroup.Want.class)).allMatch(want -> want.time() < forged);
+    }
+
+    @Test
+    void aLateYesToOneCopyOfAReadOnlyAttemptCoversOnlyTheSharesThatThatCopyHad() {
+        // The gate has moved to the second group, which the process knows and this gateway does not yet. Its previous
+        // run
+        // has sent each group its part, and their votes are still on the way.
+        List<Part> reads = Stream.of(yard, scene.gate)
+                .map(share -> new Part(share.id(), List.of(Key.of("k")), List.of(), List.of()))
+                .toList();
+        var attempt = new Attempt(scene.newId(0), 1, 0, process.view, 0, reads);
+        process.say(new Submit(attempt, List.of(0, scene.second.group)));
+
+        scene.first.vote(attempt, new Vote.Yes(attempt.snapshot()));
+        assertThat(process.take(Committed.class)).isEmpty();
+
+        scene.second.vote(attempt, no(Reason.CONFLICT));
+        assertThat(process.take(Denied.class)).hasSize(1);
+        assertThat(scene.second.take(ToGroup.Check.class)).hasSize(1);
     }
 
     @Test

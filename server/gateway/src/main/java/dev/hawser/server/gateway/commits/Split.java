@@ -21,6 +21,9 @@ import java.util.Objects;
  * <p>The groups are those that the process has named, and never depend on what this gateway knows of moves. Otherwise two copies of an
  * attempt could be voted on by different groups, and one be denied while the other commits. If the gateway has a share elsewhere, the
  * attempt is withdrawn: its groups are only asked for their votes, and those that have none vote no.
+ *
+ * <p>An attempt that only reads is not withdrawn, as that would leave a record, but it too goes to the groups that it names. A vote does not
+ * say which shares it covers, so a late yes to a copy that was split in another way would pass reads that nobody has checked.
  */
 final class Split {
     private static final int ENVELOPE_BYTES = 32;
@@ -39,10 +42,7 @@ final class Split {
                     Objects.requireNonNull(caller.share(whole.parts().get(i).share()));
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
             groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
-            if (groupOfPart[i] != share.group() && whole.writesNothing()) {
-                // It leaves no record, so its copies need not agree.
-                groupOfPart[i] = share.group();
-            } else if (groupOfPart[i] != share.group()) {
+            if (groupOfPart[i] != share.group()) {
                 misplaced.add(share);
             }
             int place = Collections.binarySearch(groups, groupOfPart[i]);
@@ -64,11 +64,11 @@ final class Split {
 
     /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
     List<Encoded> messages(int lane, long rank, int bytes) {
-        if (!misplaced.isEmpty()) {
+        boolean readOnly = whole.writesNothing();
+        if (!misplaced.isEmpty() && !readOnly) {
             var withdraw = new ToGroup.Withdraw(lane, AttemptId.of(whole));
             return Collections.nCopies(groups.size(), Encoded.of(withdraw, ENVELOPE_BYTES));
         }
-        boolean readOnly = whole.writesNothing();
         int lastVoter = lastVoter();
         List<Encoded> messages = new ArrayList<>(groups.size());
         for (int group : groups) {
