@@ -9,6 +9,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [commit-protocol](commit-protocol.md) | How do several groups commit as one, with no coordinator to lose? |
 | [safety-core](safety-core.md) | Which rules keep the promises, and how are they kept apart from tuning? |
 | [deleting-on-the-servers](deleting-on-the-servers.md) | Which mechanisms did not pay, and what did deleting them cost? |
+| [tunables](tunables.md) | How do hundreds of constants become 60 tunables, and what did drawing them at random find? |
+| [counts](counts.md) | Is 0.3.0 smaller than 0.2.0? |
 | [adopting-ids](adopting-ids.md) | What if two processes run different work under one id? |
 | [range-reads](range-reads.md) | How is a range validated without looking at what is in it? |
 | [conflicts-within-a-process](conflicts-within-a-process.md) | What if a transaction's rivals are in its own process? |

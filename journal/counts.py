@@ -71,6 +71,13 @@ def count(files):
         for fields in re.findall(rf"public record {record}\(([^)]*)\)", text)
         for field in re.findall(r"\b(?:int|long|double) (\w+)", fields)
     ]
+    parts = {
+        "the gateway": "/server/gateway/",
+        "the store": "/server/(store|safety|shares)/",
+        "replication": "/replication/",
+        "the client's API, mapping and collections": r"(/client/(mapping|values|collections)/|/hawser/\w+\.java)",
+        "the client's transactions": "/client/(transaction|safety)/",
+    }
     return {
         "Tunables: numbers in the parts' records": tunables,
         "Named numeric constants": constants,
@@ -86,6 +93,10 @@ def count(files):
             len(re.findall(r"(?m)^(?!import |package )[ \t]*\S", without_comments(text))) for text in java.values()
         ),
         "... lines in the packages named `safety`": lines({path: text for path, text in java.items() if "/safety/" in path}),
+        **{
+            f"... lines of {part}": lines({path: text for path, text in java.items() if re.search(pattern, path[path.index("/dev/"):])})
+            for part, pattern in parts.items()
+        },
         "... lines of the median file": int(statistics.median(sizes)),
         "... lines of the longest file": max(sizes),
         "Lines of the TypeScript client": lines(typescript),
