@@ -11,7 +11,7 @@ Both versions keep a *line* for each key that an attempt in flight writes. A run
 
 1. **Wait for all keys at once; take a turn after four waits, or as soon as the view shows the run to be doomed.** Joining all lines at
    one moment orders the calls, so none can deadlock or starve. It looked right, and passed its tests.
-2. **Wait only for the key that is in the way; rerun at once when doomed; keep turns as the last resort** (`Patience`). A call waits
+2. **Wait only for the key that is in the way; rerun at once when doomed; keep turns as the last resort** (`LocalRetries`). A call waits
    for all its keys only once it has shown that it needs the same ones each time.
 
 `./hawser bench moves --writers 4096`, three servers on one machine that was very busy (load 40 to 60 on 32 cores), one run each:

@@ -52,7 +52,7 @@ A busy group gives out copies at 32 MB/s in chunks of 128 KB, a hub that catches
 Serving copies from followers would spare the leader's thread, but not its machine's network, as every store leads something. It is not built.
 
 **4. A new leader had no connections.** Those of a follower to gateways and other groups were never made, or had been closed as idle, or had died with the last process.
-The new leader made 25 in its first two seconds, and was dialled as often; the large cluster needs three times as many, each with a TLS handshake on one of two threads. `Standby` now keeps them open, at the price of one empty
+The new leader made 25 in its first two seconds, and was dialled as often; the large cluster needs three times as many, each with a TLS handshake on one of two threads. `SpareConnections` now keeps them open, at the price of one empty
 message a second on each. We did not measure this change alone.
 
 **5. Two kinds of lost vote.** A new leader asks for the votes of what it inherits, and the answers went to its predecessor, as the question overtook the news: 100 ms. And a no that is said

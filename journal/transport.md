@@ -37,8 +37,8 @@ slices. It does not, for up to a second. How late a 200 µs timer fires:
 | | Idle, p50 | Behind 200 µs slices of work |
 |---|---|---|
 | Netty's loop, epoll | 96 µs | 1,000,096 µs |
-| `TurnTakingEventLoop`, epoll | 98 µs | 1,730 µs |
-| `TurnTakingEventLoop`, NIO | 916 µs | 1,872 µs |
+| `PromptEventLoop`, epoll | 98 µs | 1,730 µs |
+| `PromptEventLoop`, NIO | 916 µs | 1,872 µs |
 
 The last column is one sample each. Netty's quantum can be shortened, but it reads the clock only every 64 tasks, so we replaced that one
 method. NIO's timers round up to a millisecond, which is why epoll is used wherever it loads.

@@ -22,7 +22,7 @@ dictionary does not remove it. A developer sees that on the first try, while the
 
 ## Knowing that a record was read
 
-A record has no room for a mark, so `Origins` keeps a weak reference to each. Our first thought was to remember only records with unknown fields. That
+A record has no room for a mark, so `ReadRecords` keeps a weak reference to each. Our first thought was to remember only records with unknown fields. That
 is not enough: in the swap, the container *without* `hazmat` must be known as read, or it inherits the field. Remembering only within a transaction fails in the
 same way for values that come from a snapshot.
 
