@@ -92,3 +92,4 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [silence](silence.md) | Can one table and one timeline replace seven judges of silence? |
 | [slow-holders](slow-holders.md) | How long may one turn keep others waiting, and how is a hot key shared with slow and distant writers? |
 | [lost-group](lost-group.md) | How does a view move on without a share whose group is down, and take it back? |
+| [deleting-shares](deleting-shares.md) | How can a share end and its name be used again, with nothing kept for each one that has gone? |

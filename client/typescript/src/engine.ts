@@ -14,6 +14,7 @@ import { Views } from './view/views.js';
 import { Listeners } from './watch/listeners.js';
 import type { TransactionId } from './wire/id.js';
 import type { Incoming, ToProcess } from './wire/to-process.js';
+import type { ShareIdentity } from './view/share-identity.js';
 
 /** Puts the parts of a client together, and passes on to each what concerns it. */
 export class Engine implements ConnectionListener, ShortcutListener {
@@ -21,6 +22,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
   readonly ids = new Ids();
   readonly viewListeners = new Listeners();
   readonly tickListeners = new Listeners();
+  /** They are called at once, while the latest snapshot still has the share. */
+  readonly beforeDeletion = new Set<() => void>();
   readonly connection: Connection;
   readonly requests: Requests;
   readonly openings: Openings;
@@ -62,8 +65,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
     });
   }
 
-  releaseShare(name: string): void {
-    this.openings.release(name);
+  releaseShare(share: ShareIdentity): void {
+    this.openings.release(share);
     this.#onView();
   }
 
@@ -94,6 +97,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'opened':
         this.#intake.onOpened();
         return this.requests.onReply(message);
+      case 'deleted':
+        return this.#onDeleted(message);
       case 'groups':
         return this.#shortcuts.onGroups(message, this.views.sessionShares().values());
       case 'moved':
@@ -169,6 +174,15 @@ export class Engine implements ConnectionListener, ShortcutListener {
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {
     if (refusalFor(problem).reason === 'denied' || problem.code === 'wrongVersion')
       this.#endConnecting?.(errorFor(problem));
+  }
+
+  #onDeleted({ shares }: Incoming<'deleted'>): void {
+    for (const callback of this.beforeDeletion) callback();
+    for (const id of shares) {
+      const share = this.views.identityOf(id);
+      if (share) this.openings.onDeleted(share);
+    }
+    this.#onView();
   }
 
   #onView(): void {

@@ -66,8 +66,23 @@ export class NoSuchShareError extends HawserError {
 export class ShareNotOpenError extends HawserError {
   override name = 'ShareNotOpenError';
 
-  constructor(readonly share: string) {
-    super(`Share '${share}' is not open in this snapshot.`);
+  constructor(
+    readonly share: string,
+    message = `Share '${share}' is not open in this snapshot.`,
+  ) {
+    super(message);
+  }
+}
+
+/**
+ * A share was used that has been deleted. A transaction that rejects with this has written nothing. The share's handles, collections and
+ * references never work again, even if another share takes its name.
+ */
+export class ShareDeletedError extends ShareNotOpenError {
+  override name = 'ShareDeletedError';
+
+  constructor(share: string) {
+    super(share, `Share '${share}' has been deleted. If another has taken its name, open that.`);
   }
 }
 

@@ -2,7 +2,13 @@ import type { ConnectionState } from './connection/connection.js';
 import { defaultOpener, type SocketOpener, urlOf } from './connection/socket.js';
 import { Tokens, type TokenSource } from './connection/tokens.js';
 import { Engine } from './engine.js';
-import { AbortedError, CommittedNotInViewError, OutcomeUnknownError, RefusedError } from './errors.js';
+import {
+  AbortedError,
+  CommittedNotInViewError,
+  NoSuchShareError,
+  OutcomeUnknownError,
+  RefusedError,
+} from './errors.js';
 import type { Outcome, Resolution } from './outcomes.js';
 import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
@@ -25,6 +31,13 @@ export interface ConnectOptions {
   readonly openSocket?: SocketOpener;
   /** Where a second connection may go, for a hot object. The default is `toAnyGateway` in Node, and `toGivenGateways` in a browser. */
   readonly shortcuts?: ShortcutPolicy;
+}
+
+/** Where a share was when the cluster was asked. A transaction is quickest if all its shares are in one group. */
+export interface ShareLocation {
+  readonly group: number;
+  /** The id of the server that was last heard to lead the group, or 0 if none has been. */
+  readonly leader: number;
 }
 
 /** A connection to a cluster, with a live copy of each open share. One serves a whole page or process. */
@@ -77,6 +90,33 @@ export class Hawser {
     return (await this.#engine.requests.ask({ kind: 'listShares', prefix }, this.#deadlineMs)).names;
   }
 
+  /**
+   * Deletes a share and all its objects, for good. It takes the admin right on the share, which need not be open here. Once this has
+   * resolved, nothing more commits to the share, and its name is free. Every process that has it open is told. If this rejects as
+   * unavailable after the deletion has begun, the cluster finishes it.
+   *
+   * @returns false if there was no such share
+   */
+  async delete(name: string): Promise<boolean> {
+    try {
+      // The request names the share's id, since it may be repeated after another share has taken the name.
+      const { share } = await this.#engine.requests.ask({ kind: 'locate', name }, this.#deadlineMs);
+      await this.#engine.requests.ask({ kind: 'delete', share }, this.#deadlineMs);
+      // This process drops its own copy at once, or it would be given that if it created the name again.
+      this.#engine.onMessage({ kind: 'deleted', shares: [share] });
+      return true;
+    } catch (failure) {
+      if (failure instanceof NoSuchShareError) return false;
+      throw failure;
+    }
+  }
+
+  /** Asks the cluster which group holds a share, and which server leads that. */
+  async locate(name: string): Promise<ShareLocation> {
+    const { group, leader } = await this.#engine.requests.ask({ kind: 'locate', name }, this.#deadlineMs);
+    return { group, leader };
+  }
+
   /** Returns the newest copy of all open shares. It is always consistent, and its age says how stale it may be. */
   snapshot(): Snapshot {
     return this.#engine.views.latest;
@@ -121,7 +161,7 @@ export class Hawser {
     }
   }
 
-  /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws. */
+  /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws, or a `ShareDeletedError`. */
   tryTransact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<Outcome<T>> {
     requireOutsideBody();
     const { longRunning } = options;
@@ -150,22 +190,37 @@ export class Hawser {
   /**
    * Calls the watcher after each change to an open share from now on. One call may stand for several commits, never for
    * part of one. What it throws is logged to the console, and it stays subscribed. It is also called when a share becomes
-   * unavailable. When that is back, its changes are those since the watcher last saw it.
+   * unavailable or is deleted. When an unavailable one is back, its changes are those since the watcher last saw it.
    */
   watch(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
     let seen = this.snapshot();
     let lastSeen = new Map<string, ShareCopy>();
-    return this.#engine.viewListeners.add(() => {
-      const changes = { before: seen, after: this.snapshot(), lastSeen };
-      if (this.state === 'closed' || !changes.after.hasChangedSince(seen)) return;
-      seen = changes.after;
+    const tell = (after: Snapshot) => {
+      const changes = { before: seen, after, lastSeen, deletedShares: seen.sharesDeletedBy(after) };
+      if (this.state === 'closed') return;
+      if (!after.hasChangedSince(seen) && changes.deletedShares.length === 0) return;
+      seen = after;
       lastSeen = new Map();
       for (const share of seen.unavailableShares) {
         const copy = copyBefore(changes, share);
         if (copy) lastSeen.set(share, copy);
       }
       watcher(seen, changes);
+    };
+    // The snapshot from just before a deletion is given first, as later ones no longer have that share's last commits.
+    let beforeDeletion: Snapshot | undefined;
+    const keep = () => void (beforeDeletion ??= this.snapshot());
+    this.#engine.beforeDeletion.add(keep);
+    const unsubscribe = this.#engine.viewListeners.add(() => {
+      const earlier = beforeDeletion;
+      beforeDeletion = undefined;
+      if (earlier) this.#engine.viewListeners.notify();
+      tell(earlier ?? this.snapshot());
     });
+    return () => {
+      this.#engine.beforeDeletion.delete(keep);
+      unsubscribe();
+    };
   }
 
   /** Gives the listener the query's result now, and again whenever something that the query read has changed. */
@@ -202,8 +257,8 @@ export class Hawser {
   }
 
   async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
-    await this.#engine.openings.open([names].flat(), create, this.#deadlineMs);
-    const handleOf = (name: string) => new Share(name, () => this.#engine.releaseShare(name));
-    return typeof names === 'string' ? handleOf(names) : names.map(handleOf);
+    const shares = await this.#engine.openings.open([names].flat(), create, this.#deadlineMs);
+    const handles = shares.map((share) => new Share(share, () => this.#engine.releaseShare(share)));
+    return typeof names === 'string' ? handles[0]! : handles;
   }
 }

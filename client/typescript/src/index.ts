@@ -18,10 +18,11 @@ export {
   NoSuchShareError,
   OutcomeUnknownError,
   RefusedError,
+  ShareDeletedError,
   ShareNotOpenError,
   ShareUnavailableError,
 } from './errors.js';
-export { type ConnectOptions, Hawser } from './hawser.js';
+export { type ConnectOptions, Hawser, type ShareLocation } from './hawser.js';
 export type {
   Aborted,
   AbortReason,

@@ -11,7 +11,7 @@ import {
   useState,
   useSyncExternalStore,
 } from 'react';
-import { ShareUnavailableError } from './errors.js';
+import { ShareDeletedError, ShareUnavailableError } from './errors.js';
 import type { ConnectionState } from './connection/connection.js';
 import { type ConnectOptions, Hawser } from './hawser.js';
 import type { Share } from './share.js';
@@ -63,13 +63,16 @@ export function useHawser(): Hawser {
 
 /**
  * Keeps a share open while the component is mounted. It returns undefined until the share's copy has arrived, and throws
- * to the nearest error boundary if the share cannot be opened. Components that use one share have one copy of it.
+ * to the nearest error boundary if the share cannot be opened, or is deleted. Components that use one share have one copy of it.
  *
  * @param options with `create`, a share that does not exist is created
  */
 export function useShare(name: string, { create = false } = {}): Share | undefined {
   const hawser = useHawser();
   const { value, error } = useOpened(() => (create ? hawser.create(name) : hawser.open(name)), [hawser, name, create]);
+  const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
+  const isDeleted = () => value?.isDeleted;
+  if (useSyncExternalStore(subscribe, isDeleted, isDeleted)) throw new ShareDeletedError(name);
   if (error) throw error;
   return value;
 }

@@ -27,7 +27,7 @@ async function start() {
   };
   const askShipBack = async () => {
     await gateway.pulse();
-    expect(hasSent({ kind: 'reopen', request: REOPEN, names: ['ship'], views: [200] })).toBe(true);
+    expect(hasSent({ kind: 'reopen', request: REOPEN, shares: [SHIP], views: [200] })).toBe(true);
   };
   return { ...scene, hasSent, loseShip, askShipBack };
 }

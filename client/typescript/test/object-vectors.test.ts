@@ -32,7 +32,7 @@ const BUILDERS: Record<string, (content: any) => unknown> = {
   instant: ({ seconds, nanos }) => new Instant(Number(seconds), nanos),
   duration: ({ seconds, nanos }) => new Duration(Number(seconds), nanos),
   decimal: (content) => new Decimal(content),
-  ref: (content) => new Ref(content.share, keyOf(content)),
+  ref: (content) => new Ref(content.share, keyOf(content), content.generation),
 };
 
 function build(described: Described): unknown {

@@ -454,3 +454,12 @@ describe('a browser', () => {
     leader.take('askTurn');
   });
 });
+
+test('a shortcut whose hello named a deleted share is closed', async () => {
+  const { leader } = await hotYard();
+  expect(leader.isLinked).toBe(true);
+
+  await leader.say(wire.deleted([YARD]));
+
+  expect(leader.isLinked).toBe(false);
+});

@@ -49,7 +49,9 @@ const toGateway: ToGateway[] = [
   { kind: 'open', request: 1, names: ['yard/A', 'Å'], create: true },
   { kind: 'close', share: 300 },
   { kind: 'setAside', shares: [1, 300] },
-  { kind: 'reopen', request: 7, names: ['a'], views: [300] },
+  { kind: 'reopen', request: 7, shares: [2], views: [300] },
+  { kind: 'locate', request: 8, name: 'a' },
+  { kind: 'delete', request: 9, share: 300 },
   { kind: 'listShares', request: 2, prefix: 'yard/' },
   { kind: 'submit', attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts } },
   {
@@ -96,7 +98,10 @@ const toProcess: ToProcess[] = [
   { kind: 'excerpt', runs: [{ share: 300, through: time, entries: expect.any(Uint8Array) }] },
   { kind: 'goodbye', problem },
   { kind: 'failed', request: 1, problem },
-  { kind: 'opened', request: 1, shares: [7, 300] },
+  { kind: 'opened', request: 1, shares: [7, 300], generations: [0, 200] },
+  { kind: 'located', request: 8, share: 300, group: 2, leader: 5 },
+  { kind: 'done', request: 9 },
+  { kind: 'deleted', shares: [7, 300] },
   { kind: 'shareNames', request: 2, names: ['yard/A', 'Å'] },
   { kind: 'framePart', share: 7, content: 'entries', data: expect.any(Uint8Array) },
   { kind: 'fragment', data: expect.any(Uint8Array) },
@@ -129,7 +134,7 @@ test("a packet of all Java's messages to a process is read as they were meant", 
 
 test('every kind of change in a frame has its effect', () => {
   const views = new Views();
-  views.join(7, 'yard');
+  views.join(7, 'yard', 0);
   views.onFramePart(decodePacket(unhex(vectors.toProcess.framePart!))[0] as Incoming<'framePart'>);
   views.onFrameEnd(2000, undefined);
 

@@ -9,6 +9,7 @@ import { decodeAt, difference, encodeObject, encodePatch, PLAIN_FIELD, withoutPl
 import { isRecord, TYPE_FIELD, wasRead } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
+import type { ShareIdentity } from '../view/share-identity.js';
 
 /** Some fields of a record. Null stands for a field that is not there. */
 export type SomeFields<V> = { readonly [Name in keyof V]?: V[Name] | null };
@@ -21,16 +22,21 @@ export interface Update<V> {
 
 /** What all collections have in common: a share, and a prefix in it. A collection holds no data, and is cheap to make. */
 export abstract class SharedCollection {
+  readonly share: string;
+  /** @internal */
+  protected readonly identity: ShareIdentity;
   protected readonly prefix: Key;
   protected readonly range: KeyRange;
   readonly #kind: number;
   #isKeyTypeChecked = false;
 
   constructor(
-    readonly share: string,
+    identity: ShareIdentity,
     readonly name: string,
     kind: number,
   ) {
+    this.share = identity.name;
+    this.identity = identity;
     this.#kind = kind;
     this.prefix = prefixOf(name, kind);
     this.range = withPrefix(this.prefix);
@@ -43,15 +49,16 @@ export abstract class SharedCollection {
   /** Closing a share deletes nothing, so one that is no longer open, or unavailable, has no changes. */
   protected *changed(changes: Changes): Generator<Key> {
     const copy = changes.after.copies.get(this.share);
-    if (copy) yield* diff(copyBefore(changes, this.share)?.tree, copy.tree, this.range);
+    if (copy?.identity.generation === this.identity.generation)
+      yield* diff(copyBefore(changes, this.share)?.tree, copy.tree, this.range);
   }
 
   protected reader(context: ReadContext): ShareReader {
-    return this.#checked(context.reader(this.share));
+    return this.#checked(this.identity.find((name) => context.reader(name)));
   }
 
   protected writer(tx: Transaction): ShareWriter {
-    return this.#checked(tx.writer(this.share));
+    return this.#checked(this.identity.find((name) => tx.writer(name)));
   }
 
   protected stored(context: ReadContext, range = this.range, limit?: number): Entry[] {

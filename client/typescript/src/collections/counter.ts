@@ -5,6 +5,7 @@ import type { ShareWriter } from '../transaction/share-writer.js';
 import { Kind, toSafeNumber } from '../values/collection-keys.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
+import type { ShareIdentity } from '../view/share-identity.js';
 
 /** A whole number of 64 bits that starts at 0. Adds read nothing, and so never conflict with each other. */
 export class SharedCounter extends SharedCollection {
@@ -12,7 +13,7 @@ export class SharedCounter extends SharedCollection {
   readonly #max: bigint;
 
   /** @internal */
-  constructor(share: string, name: string, min = MIN_I64, max = MAX_I64) {
+  constructor(share: ShareIdentity, name: string, min = MIN_I64, max = MAX_I64) {
     super(share, name, Kind.counter);
     if (min > max) throw new RangeError(`A counter's minimum ${min} is above its maximum ${max}.`);
     this.#min = min;
@@ -25,24 +26,24 @@ export class SharedCounter extends SharedCollection {
   }
 
   getBigInt(context: ReadContext): bigint {
-    return countIn(context.reader(this.share).get(this.prefix));
+    return countIn(this.reader(context).get(this.prefix));
   }
 
   add(tx: Transaction, amount: number | bigint): void {
-    const [writer, delta] = [tx.writer(this.share), toI64(amount)];
+    const [writer, delta] = [this.writer(tx), toI64(amount)];
     if (this.#min !== MIN_I64 || this.#max !== MAX_I64) this.#guardAdd(writer, delta);
     writer.write({ kind: 'add', key: this.prefix, delta });
   }
 
   set(tx: Transaction, value: number | bigint): void {
-    const [writer, count] = [tx.writer(this.share), toI64(value)];
+    const [writer, count] = [this.writer(tx), toI64(value)];
     this.#requireWithinBounds(writer, count);
     writer.write({ kind: 'put', key: this.prefix, object: counterHolding(count) });
   }
 
   /** Returns the same counter, with writes that abort their transaction if they would leave the bounds. */
   bounded(min: number | bigint, max: number | bigint): SharedCounter {
-    return new SharedCounter(this.share, this.name, toI64(min), toI64(max));
+    return new SharedCounter(this.identity, this.name, toI64(min), toI64(max));
   }
 
   /** The leader checks a guard before any of the transaction's writes, so the bounds are shifted by all of them. */

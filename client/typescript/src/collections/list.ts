@@ -5,11 +5,12 @@ import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
+import type { ShareIdentity } from '../view/share-identity.js';
 
 /** A list whose elements have ids. Inserts, moves and removals name their neighbours, and read nothing. */
 export class SharedList<V> extends SharedCollection {
   /** @internal */
-  constructor(share: string, name: string) {
+  constructor(share: ShareIdentity, name: string) {
     super(share, name, Kind.list);
   }
 
@@ -28,16 +29,16 @@ export class SharedList<V> extends SharedCollection {
 
   /** If the element or the anchor is gone by the commit, nothing happens. */
   moveBefore(tx: Transaction, id: string, anchor: string): void {
-    tx.writer(this.share).write(this.#placing(id, 'before', anchor, true));
+    this.writer(tx).write(this.#placing(id, 'before', anchor, true));
   }
 
   moveAfter(tx: Transaction, id: string, anchor: string): void {
-    tx.writer(this.share).write(this.#placing(id, 'after', anchor, true));
+    this.writer(tx).write(this.#placing(id, 'after', anchor, true));
   }
 
   remove(tx: Transaction, id: string): void {
-    tx.writer(this.share).write({ kind: 'delete', key: this.#valueKey(id) });
-    tx.writer(this.share).write({ kind: 'unplace', key: this.prefix, element: this.#element(id) });
+    this.writer(tx).write({ kind: 'delete', key: this.#valueKey(id) });
+    this.writer(tx).write({ kind: 'unplace', key: this.prefix, element: this.#element(id) });
   }
 
   get(context: ReadContext, id: string): V | undefined {
@@ -46,14 +47,14 @@ export class SharedList<V> extends SharedCollection {
 
   /** Puts a new value under an id that is in the list, and returns false if it is not. */
   replace(tx: Transaction, id: string, value: V): boolean {
-    if (!tx.reader(this.share).get(this.#valueKey(id))) return false;
+    if (!this.reader(tx).get(this.#valueKey(id))) return false;
     this.putObject(tx, this.#valueKey(id), value);
     return true;
   }
 
   /** Is like `replace`, but keeps nothing of the old value, as `SharedMap.overwrite` does. */
   overwrite(tx: Transaction, id: string, value: V): boolean {
-    if (!tx.reader(this.share).get(this.#valueKey(id))) return false;
+    if (!this.reader(tx).get(this.#valueKey(id))) return false;
     this.overwriteObject(tx, this.#valueKey(id), value);
     return true;
   }
@@ -66,7 +67,7 @@ export class SharedList<V> extends SharedCollection {
     const order = this.stored(context, withPrefix(this.prefix + ListPart.positions)).map(({ object }) =>
       elementIn(object),
     );
-    for (const write of context.reader(this.share).writesTo(this.prefix)) replay(order, write);
+    for (const write of this.reader(context).writesTo(this.prefix)) replay(order, write);
     return order.map(textOfKey);
   }
 
@@ -90,7 +91,7 @@ export class SharedList<V> extends SharedCollection {
   #insert(tx: Transaction, id: string, value: V, where: Where, anchor: string): void {
     const place = this.#placing(id, where, anchor, false);
     this.putObject(tx, this.#valueKey(id), value);
-    tx.writer(this.share).write(place);
+    this.writer(tx).write(place);
   }
 
   #placing(id: string, where: Where, anchor: string, moveOnly: boolean): Write {

@@ -10,6 +10,7 @@ import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js'
 import { SharedCollection, type Update } from './collection.js';
 import { Index } from './local-index.js';
 import { requireVersion, versionOf } from './versions.js';
+import { ShareIdentity } from '../view/share-identity.js';
 
 /** What happened to one entry of a map. A value is undefined where there was no entry. */
 export interface EntryChange<K, V> {
@@ -23,7 +24,7 @@ export class SharedMap<K, V> extends SharedCollection {
   readonly #codec: KeyCodec<K>;
 
   /** @internal */
-  constructor(share: string, name: string, codec: KeyCodec<K>) {
+  constructor(share: ShareIdentity, name: string, codec: KeyCodec<K>) {
     super(share, name, codec.kinds.map);
     this.#codec = codec;
   }
@@ -100,7 +101,7 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   ref(key: K): Ref<V> {
-    return new Ref(this.share, this.#encode(key));
+    return new Ref(this.share, this.#encode(key), this.identity.generation);
   }
 
   /**
@@ -158,8 +159,10 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 }
 
-/** Reads what a reference points to. Its share must be open. */
+/** Reads what a reference points to. Its share must be open. It never reaches a later share of the same name, but throws. */
 export function follow<T>(context: ReadContext, ref: Ref<T>): T | undefined {
-  const object = context.reader(ref.share).get(checkedKey(ref.key));
+  const object = new ShareIdentity(ref.share, ref.generation)
+    .find((name) => context.reader(name))
+    .get(checkedKey(ref.key));
   return object && decodeAt<T>(ref.share, ref.key, object);
 }

@@ -3,16 +3,17 @@ import { Kind } from '../values/collection-keys.js';
 import { encodeObject } from '../values/objects.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
+import type { ShareIdentity } from '../view/share-identity.js';
 
 /** A queue in the order of commits. Appending reads nothing. */
 export class SharedQueue<V> extends SharedCollection {
   /** @internal */
-  constructor(share: string, name: string) {
+  constructor(share: ShareIdentity, name: string) {
     super(share, name, Kind.queue);
   }
 
   append(tx: Transaction, value: V): void {
-    tx.writer(this.share).write({ kind: 'append', key: this.prefix, object: encodeObject(value) });
+    this.writer(tx).write({ kind: 'append', key: this.prefix, object: encodeObject(value) });
   }
 
   peek(context: ReadContext): V | undefined {
@@ -25,14 +26,14 @@ export class SharedQueue<V> extends SharedCollection {
     const [head] = this.stored(tx, this.range, 1);
     if (!head) return undefined;
     const value = this.decode<V>(head);
-    tx.writer(this.share).write({ kind: 'delete', key: head.key });
+    this.writer(tx).write({ kind: 'delete', key: head.key });
     return value;
   }
 
   /** Removes the first value without decoding it, to get past one that cannot be read. Returns false if there is none. */
   discard(tx: Transaction): boolean {
     const [head] = this.stored(tx, this.range, 1);
-    if (head) tx.writer(this.share).write({ kind: 'delete', key: head.key });
+    if (head) this.writer(tx).write({ kind: 'delete', key: head.key });
     return head !== undefined;
   }
 

@@ -4,13 +4,14 @@ import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, type KeyCodec } from '../values/collection-keys.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
+import type { ShareIdentity } from '../view/share-identity.js';
 
 /** An ordered set. Adding and deleting read nothing, and so never conflict. */
 export class SharedSet<E> extends SharedCollection {
   readonly #codec: KeyCodec<E>;
 
   /** @internal */
-  constructor(share: string, name: string, codec: KeyCodec<E>) {
+  constructor(share: ShareIdentity, name: string, codec: KeyCodec<E>) {
     super(share, name, codec.kinds.set);
     this.#codec = codec;
   }

@@ -7,6 +7,8 @@ interface Replies {
   open: Incoming<'opened'>;
   reopen: Incoming<'opened'>;
   listShares: Incoming<'shareNames'>;
+  locate: Incoming<'located'>;
+  delete: Incoming<'done'>;
   resolve: Incoming<'resolved'>;
   adopt: Incoming<'adopted'>;
   admin: Incoming<'adminReply'>;

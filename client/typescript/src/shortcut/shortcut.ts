@@ -173,6 +173,9 @@ export class Shortcut {
       case 'goodbye':
       case 'closing':
         return around.onFailed(this);
+      case 'deleted':
+        // Its frames would pass for proof that the share has had no more commits.
+        return around.onFailed(this);
       case 'pulse':
         return this.#onPulse(message);
       case 'fragment':

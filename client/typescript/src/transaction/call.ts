@@ -1,4 +1,4 @@
-import { ShareUnavailableError, refusalFor } from '../errors.js';
+import { ShareDeletedError, ShareUnavailableError, refusalFor } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Aborted, type AbortReason, type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
 import { Attempts } from '../safety/attempts.js';
@@ -230,12 +230,17 @@ export class Call<T> {
     await this.#awaitInFlight(
       draft,
       parts,
-      () => delivery.answer || (delivery.writesNothing && this.#refusal(draft, parts)),
+      () =>
+        delivery.answer ||
+        (delivery.writesNothing && this.#refusal(draft, parts)) ||
+        // No gateway will take another copy, so only resolving the id can tell what became of an earlier one.
+        (delivery.isDueAgain && draft.deletedShareOf(parts)),
     );
     this.#delivery = undefined;
     calls.release(delivery.message.length);
 
     const { answer } = delivery;
+    const deleted = draft.deletedShareOf(parts);
     switch (answer?.kind) {
       case 'committed': {
         // In a task of its own, so that a listener which throws cannot turn a commit into a failure.
@@ -248,6 +253,8 @@ export class Call<T> {
         this.#turn.rank ||= answer.rank;
         return this.#onDenied(draft, delivery, answer.denial);
       case 'refused':
+        // A gateway refuses an attempt on a share once it has told the process of the deletion.
+        if (deleted !== undefined) throw new ShareDeletedError(deleted);
         return answer.problem.code === 'overloaded'
           ? calls.overloaded(`${answer.problem.text}.`)
           : refusalFor(answer.problem);
@@ -265,6 +272,9 @@ export class Call<T> {
         const isBound = guards.some((guard) => guard.kind === 'between' && guard.key === denial.key);
         return this.#aborted(isBound ? 'outOfBounds' : 'guardFailed', share, denial.key);
       }
+      case 'shareDeleted':
+        // A vote that is repeated from the ledger names no share.
+        throw new ShareDeletedError(share ?? lost.attempt.parts.map((part) => draft.nameOf(part.share)).join("' or '"));
       case 'fenced':
         return this.#aborted('fenced');
       case 'objectTooLarge':

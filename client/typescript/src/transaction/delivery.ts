@@ -32,6 +32,11 @@ export class Delivery {
     this.writesNothing = attempt.parts.every((part) => part.writes.length === 0);
   }
 
+  /** Whether its last copy was refused, while an earlier one may yet have committed. */
+  get isDueAgain(): boolean {
+    return this.#isDueAgain;
+  }
+
   /** Catches here what a gateway would end the whole session for. */
   oversize(): Refused | undefined {
     const { parts } = this.attempt;

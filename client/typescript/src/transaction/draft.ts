@@ -43,7 +43,7 @@ export class TrackedReads implements ReadContext {
     if ([...this.unavailable].some((share) => !later.unavailableShares.includes(share))) return true;
     return [...this.writers].some(([share, writer]) => {
       const copy = later.copies.get(share);
-      return !copy || writer.isOutdatedBy(copy);
+      return !copy || copy.id !== writer.base.id || writer.isOutdatedBy(copy);
     });
   }
 }
@@ -111,6 +111,12 @@ export class Draft extends TrackedReads implements Transaction {
       .map((writer) => writer.toPart())
       .filter(({ reads, guards, writes }) => reads.length + guards.length + writes.length > 0)
       .sort((a, b) => a.share - b.share);
+  }
+
+  /** Returns the name of a share that the parts use and that has been deleted, if there is one. */
+  deletedShareOf(parts: readonly Part[]): string | undefined {
+    const isUsed = (id: number) => parts.some(({ share }) => share === id);
+    return [...this.writers.values()].find(({ base }) => base.identity.isDeleted && isUsed(base.id))?.base.name;
   }
 
   nameOf(share: number): string | undefined {

@@ -78,6 +78,8 @@ export class Ref<T = unknown> {
   constructor(
     readonly share: string,
     readonly key: Key,
+    /** Tells the share from earlier and later ones of its name. */
+    readonly generation = 0,
   ) {}
 }
 

@@ -133,7 +133,7 @@ export function decodeValue(bytes: Uint8Array): unknown {
     case Tag.decimal:
       return new Decimal(fromUtf8(input.rest()));
     case Tag.ref:
-      return new Ref(input.string(), input.key());
+      return new Ref(input.string(), input.key(), ...input.all((part) => new Reader(part.bytes()).varint()));
     default:
       return new Opaque(bytes.slice());
   }
@@ -165,7 +165,10 @@ function writeValue(out: Writer, value: unknown): Writer {
   if (value instanceof Instant) return out.byte(Tag.instant).signed(toI64(value.seconds)).varint(value.nanos);
   if (value instanceof Duration) return out.byte(Tag.duration).signed(toI64(value.seconds)).varint(value.nanos);
   if (value instanceof Decimal) return out.byte(Tag.decimal).raw(utf8(value.text));
-  if (value instanceof Ref) return out.byte(Tag.ref).string(value.share).key(value.key);
+  if (value instanceof Ref) {
+    out.byte(Tag.ref).string(value.share).key(value.key);
+    return value.generation === 0 ? out : out.bytes(new Writer().varint(value.generation).finish());
+  }
   if (value instanceof Opaque) return out.raw(value.bytes);
   throw new TypeError(`A ${value.constructor.name} cannot be shared. Use plain objects, arrays, sets and maps.`);
 }

@@ -6,6 +6,7 @@ import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { ShareAside, Views } from './views.js';
+import type { ShareIdentity } from './share-identity.js';
 
 /** A session's first message names every open share beside the token, and may have only 16 KiB. */
 const MAX_OPEN_SHARES = 2000;
@@ -15,7 +16,8 @@ interface Opening {
   /** The names as they were given. Each gets a handle, also if it is repeated. */
   readonly asked: readonly string[];
   readonly create: boolean;
-  end(failure?: Error): void;
+  /** Takes a failure, or else the shares that were asked for. */
+  end(result: Error | ShareIdentity[]): void;
 }
 
 /**
@@ -45,14 +47,14 @@ export class Openings {
   }
 
   /** Resolves once all the shares are in the latest snapshot. The time in which frames are arriving does not count. */
-  open(names: readonly string[], create: boolean, timeoutMs: number): Promise<void> {
+  open(names: readonly string[], create: boolean, timeoutMs: number): Promise<ShareIdentity[]> {
     return new Promise((resolve, reject) => {
-      const end = (failure?: Error) => {
+      const end = (result: Error | ShareIdentity[]) => {
         clearTimeout(timer);
         if (!this.#waiting.delete(opening)) return;
-        if (!failure) return resolve();
+        if (!(result instanceof Error)) return resolve(result);
         this.#closeUnwanted(names);
-        reject(failure);
+        reject(result);
       };
       const opening = { names: [...new Set(names)], asked: names, create, end };
       const [began, downloadsBeforeMs] = [new Moment(), this.#downloadsMs];
@@ -83,10 +85,17 @@ export class Openings {
   }
 
   /** Gives up one handle, and closes the share if that was the last. */
-  release(name: string): void {
+  release({ name, isDeleted }: ShareIdentity): void {
+    if (isDeleted) return;
     const left = this.#users.get(name)! - 1;
     if (left > 0) this.#users.set(name, left);
     else this.#close(name);
+  }
+
+  /** Closes a share, whoever is using it. */
+  onDeleted(identity: ShareIdentity): void {
+    identity.isDeleted = true;
+    this.#close(identity.name);
   }
 
   #close(name: string): void {
@@ -107,7 +116,7 @@ export class Openings {
     if (this.connection.state === 'closed') return opening.end(new RefusedError(this.connection.refusal()));
     if (opening.names.every((name) => this.views.latest.copies.has(name))) {
       for (const name of opening.asked) this.#users.set(name, (this.#users.get(name) ?? 0) + 1);
-      return opening.end();
+      return opening.end(opening.asked.map((name) => this.views.latest.reader(name).identity));
     }
     const inSession = this.views.sessionShares();
     const lacking = opening.names.filter((name) => !inSession.has(name) && !this.#askedFor.has(name));
@@ -125,7 +134,8 @@ export class Openings {
   askBack(aside: readonly ShareAside[]): void {
     const shares = aside.filter(({ copy }) => !this.#askedFor.has(copy.name));
     if (shares.length === 0) return;
-    const [names, views] = [shares.map(({ copy }) => copy.name), shares.map(({ view }) => view)];
+    // It asks by id, so that no later share of the same name can take the place of one that has been deleted.
+    const [ids, views] = [shares.map(({ copy }) => copy.id), shares.map(({ view }) => view)];
     const onEnd = (reply: Incoming<'opened'> | Error) => {
       const open = this.views.sessionShares();
       for (const { copy } of shares) {
@@ -137,8 +147,8 @@ export class Openings {
       this.advance();
     };
     this.beforeAsking();
-    for (const name of names) this.#askedFor.add(name);
-    this.requests.send({ kind: 'reopen', names, views }, onEnd, () => false);
+    for (const { copy } of shares) this.#askedFor.add(copy.name);
+    this.requests.send({ kind: 'reopen', shares: ids, views }, onEnd, () => false);
   }
 
   #ask(names: string[], opening: Opening): void {
@@ -150,8 +160,9 @@ export class Openings {
         opening.end(reply);
         return this.advance();
       }
-      if (reply.shares.length !== names.length) throw new MalformedError('other shares are opened than were asked for');
-      names.forEach((name, i) => this.views.join(reply.shares[i]!, name));
+      if (reply.shares.length !== names.length || reply.generations.length !== names.length)
+        throw new MalformedError('other shares are opened than were asked for');
+      names.forEach((name, i) => this.views.join(reply.shares[i]!, name, reply.generations[i]!));
       this.#closeUnwanted(names);
     };
     // A request that outlived its call would keep shortcuts from moving the view for as long as the group is down.

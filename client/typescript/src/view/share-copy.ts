@@ -7,6 +7,7 @@ import type { Write } from '../kernel/writes.js';
 import { describeKey } from '../values/collection-keys.js';
 import { readSpan } from '../wire/attempt.js';
 import { readId, type TransactionId } from '../wire/id.js';
+import type { ShareIdentity } from './share-identity.js';
 
 const DOUBT_KEYS: KeyRange = { from: '\xff\0', to: '\xff\x01' };
 
@@ -51,11 +52,15 @@ export class ShareCopy extends ShareReader {
 
   constructor(
     readonly id: number,
-    readonly name: string,
+    readonly identity: ShareIdentity,
     readonly tree: Tree,
   ) {
     super();
     this.doubts = scan(tree, DOUBT_KEYS).map(readDoubt);
+  }
+
+  get name(): string {
+    return this.identity.name;
   }
 
   get base(): ShareCopy {

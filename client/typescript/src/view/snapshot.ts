@@ -3,6 +3,7 @@ import { ShareNotOpenError, ShareUnavailableError } from '../errors.js';
 import { Share } from '../share.js';
 import type { TransactionId } from '../wire/id.js';
 import type { ShareCopy, ShareReader } from './share-copy.js';
+import type { ShareIdentity } from './share-identity.js';
 
 /** What collections are read in: a snapshot, a transaction or a live query. */
 export interface ReadContext {
@@ -21,15 +22,17 @@ export class Snapshot implements ReadContext {
   readonly time: number;
   /** The names of the shares that are open, but that it does not hold, because their group is down or cannot be reached. */
   readonly unavailableShares: readonly string[];
+  readonly #unavailable: readonly ShareIdentity[];
 
   /** @internal */
   constructor(
     time: number,
     copies: ReadonlyMap<string, ShareCopy>,
     freshAt: Moment,
-    unavailableShares: readonly string[] = [],
+    unavailable: readonly ShareIdentity[] = [],
   ) {
-    this.unavailableShares = unavailableShares;
+    this.#unavailable = unavailable;
+    this.unavailableShares = unavailable.map(({ name }) => name);
     this.time = time;
     this.copies = copies;
     this.freshAt = freshAt;
@@ -47,7 +50,7 @@ export class Snapshot implements ReadContext {
 
   /** Returns one of its shares, from which to get collections. This is no handle, and does not keep the share open. */
   share(name: string): Share {
-    return new Share(this.reader(name).name);
+    return new Share(this.reader(name).identity);
   }
 
   /** @internal */
@@ -60,8 +63,19 @@ export class Snapshot implements ReadContext {
   /** @internal */
   without(share: string): Snapshot {
     const copies = new Map([...this.copies].filter(([name]) => name !== share));
-    const unavailable = this.unavailableShares.filter((name) => name !== share);
+    const unavailable = this.#unavailable.filter(({ name }) => name !== share);
     return new Snapshot(this.time, copies, this.freshAt, unavailable);
+  }
+
+  /** @internal Returns the names of its shares, the unavailable ones included, that a later snapshot lacks because they were deleted. */
+  sharesDeletedBy(later: Snapshot): string[] {
+    const deleted = this.#identities().filter(({ isDeleted }) => isDeleted);
+    const kept = new Set(deleted.length > 0 ? later.#identities() : []);
+    return deleted.filter((identity) => !kept.has(identity)).map(({ name }) => name);
+  }
+
+  #identities(): ShareIdentity[] {
+    return [...Array.from(this.copies.values(), ({ identity }) => identity), ...this.#unavailable];
   }
 
   /** @internal A share that has been closed since is no change. */
@@ -81,11 +95,14 @@ export class Snapshot implements ReadContext {
 export interface Changes {
   readonly before: Snapshot;
   readonly after: Snapshot;
+  /** The names of the shares that `before` has, if only as unavailable, and that have been deleted since. A watcher is given this. */
+  readonly deletedShares?: readonly string[];
   /** @internal What the watcher last saw of the shares that were unavailable before. */
   readonly lastSeen?: ReadonlyMap<string, ShareCopy>;
 }
 
 /** @internal Returns the copy from which a share's changes are counted. For one that is back, that is the last one seen. */
-export function copyBefore({ before, lastSeen }: Changes, share: string): ShareCopy | undefined {
-  return before.copies.get(share) ?? lastSeen?.get(share);
+export function copyBefore({ before, after, lastSeen }: Changes, share: string): ShareCopy | undefined {
+  const [copy, now] = [before.copies.get(share) ?? lastSeen?.get(share), after.copies.get(share)];
+  return now && now.identity.generation !== copy?.identity.generation ? undefined : copy;
 }

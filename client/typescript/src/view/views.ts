@@ -7,6 +7,7 @@ import { readId, type TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import { ShareCopy } from './share-copy.js';
 import { Snapshot } from './snapshot.js';
+import { ShareIdentity } from './share-identity.js';
 
 /** A share's copy at the view at which it was set aside. It is kept only so that its return can be a net change. */
 export interface ShareAside {
@@ -28,7 +29,7 @@ export class Views {
   latest = new Snapshot(0, new Map(), new Moment());
   receivedTime = 0;
 
-  readonly #staged = new Map<number, { name: string; tree: Tree }>();
+  readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree }>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
   readonly #received = new Map<number, ShareCopy>();
   /** The shares that snapshots leave out. Those that are neither received nor staged are aside. */
@@ -71,20 +72,25 @@ export class Views {
 
   /** The ids of the shares that the session has, by name, with those that are aside, or whose first copy is still to come. */
   sessionShares(): Map<string, number> {
-    const shares = new Map([...this.#received, ...this.#staged].map(([id, { name }]) => [name, id]));
+    const shares = new Map([...this.#received, ...this.#staged].map(([id, { identity }]) => [identity.name, id]));
     for (const [id, { copy }] of this.#unavailable) shares.set(copy.name, id);
     return shares;
   }
 
   /** Expects a copy of the share in the next frame. */
-  join(id: number, name: string): void {
-    this.#staged.set(id, { name, tree: undefined });
+  join(id: number, name: string, generation: number): void {
+    this.#staged.set(id, { identity: new ShareIdentity(name, generation), tree: undefined });
   }
 
   /** Expects in the next frame what has changed in a share since it was set aside. */
-  rejoin({ id, name, tree }: ShareCopy): void {
-    this.#staged.set(id, { name, tree });
+  rejoin({ id, identity, tree }: ShareCopy): void {
+    this.#staged.set(id, { identity, tree });
     this.#stagedCatchUp = true;
+  }
+
+  /** Returns the identity of one of the session's shares. */
+  identityOf(id: number): ShareIdentity | undefined {
+    return (this.#received.get(id) ?? this.#staged.get(id) ?? this.#unavailable.get(id)?.copy)?.identity;
   }
 
   drop(id: number, name: string): void {
@@ -117,13 +123,13 @@ export class Views {
     const changes =
       content === 'entries' ? input.all((entry) => this.#readEntry(share, entry)).flat() : input.all(readChange);
     const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : held.tree);
-    this.#staged.set(share, { name: held.name, tree });
+    this.#staged.set(share, { identity: held.identity, tree });
   }
 
   /** Takes the frame's view, and when the probe that it names was sent. */
   onFrameEnd(view: number, probeSentAt: Moment | undefined): void {
     if (view < this.receivedTime) throw new MalformedError(`the view goes back from ${this.receivedTime} to ${view}`);
-    const copies = [...this.#staged].map(([id, { name, tree }]) => new ShareCopy(id, name, tree));
+    const copies = [...this.#staged].map(([id, { identity, tree }]) => new ShareCopy(id, identity, tree));
     for (const copy of copies) this.#received.set(copy.id, copy);
     this.#copiesChanged ||= copies.length > 0;
     this.receivedTime = view;
@@ -180,7 +186,7 @@ export class Views {
     const copies = this.#copiesChanged ? new Map(shown().map((copy) => [copy.name, copy])) : this.latest.copies;
     this.#copiesChanged = false;
     this.#lastWhole = this.#unavailable.size > 0 ? this.lastWhole : undefined;
-    const unavailable = [...this.#unavailable.values()].map(({ copy }) => copy.name);
+    const unavailable = [...this.#unavailable.values()].map(({ copy }) => copy.identity);
     this.latest = new Snapshot(this.receivedTime, copies, this.#freshAt, unavailable);
   }
 }

@@ -7,8 +7,10 @@ const VERSION = 3;
 /** The messages that get one reply, without the number that pairs them with it. */
 export type Question =
   | { kind: 'open'; names: readonly string[]; create: boolean }
-  | { kind: 'reopen'; names: readonly string[]; views: readonly number[] }
+  | { kind: 'reopen'; shares: readonly number[]; views: readonly number[] }
   | { kind: 'listShares'; prefix: string }
+  | { kind: 'locate'; name: string }
+  | { kind: 'delete'; share: number }
   | { kind: 'resolve'; id: TransactionId }
   | { kind: 'adopt'; id: TransactionId; adopter: bigint }
   | { kind: 'admin'; command: string; json: string };
@@ -65,12 +67,16 @@ function write(out: Writer, message: ToGateway): Writer {
       out
         .byte(29)
         .varint(message.request)
-        .list(message.names, (to, name) => to.string(name));
+        .list(message.shares, (to, share) => to.varint(share));
       return out.list(message.views, (to, view) => to.varint(view));
     case 'setAside':
       return out.byte(28).list(message.shares, (to, share) => to.varint(share));
     case 'listShares':
       return out.byte(4).varint(message.request).string(message.prefix);
+    case 'locate':
+      return out.byte(32).varint(message.request).string(message.name);
+    case 'delete':
+      return out.byte(33).varint(message.request).varint(message.share);
     case 'submit':
       if (!message.groups?.some((group) => group !== 0)) return writeAttempt(out.byte(5), message.attempt);
       return writeAttempt(out.byte(34), message.attempt).list(message.groups, (to, group) => to.varint(group));

@@ -28,6 +28,7 @@ const DENIALS = [
   'tooMuchWork',
   'clusterFull',
   'moved',
+  'shareDeleted',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
 const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;
@@ -48,7 +49,10 @@ export type ToProcess =
   | { kind: 'welcome'; cluster: bigint; owner: number; time: number; gateways: string[] }
   | { kind: 'goodbye'; problem: Problem }
   | { kind: 'failed'; request: number; problem: Problem }
-  | { kind: 'opened'; request: number; shares: number[] }
+  | { kind: 'opened'; request: number; shares: number[]; generations: number[] }
+  | { kind: 'located'; request: number; share: number; group: number; leader: number }
+  | { kind: 'done'; request: number }
+  | { kind: 'deleted'; shares: number[] }
   | { kind: 'shareNames'; request: number; names: string[] }
   | { kind: 'framePart'; share: number; content: (typeof CONTENTS)[number]; data: Uint8Array }
   | { kind: 'groups'; shares: number[]; groups: number[] }
@@ -104,7 +108,19 @@ function readMessage(input: Reader): ToProcess {
     case 3:
       return { kind: 'failed', request: input.varint(), problem: readProblem(input) };
     case 4:
-      return { kind: 'opened', request: input.varint(), shares: input.list(readInt) };
+      return { kind: 'opened', request: input.varint(), shares: input.list(readInt), generations: input.list(readInt) };
+    case 31:
+      return {
+        kind: 'located',
+        request: input.varint(),
+        share: input.varint(),
+        group: input.varint(),
+        leader: input.varint(),
+      };
+    case 32:
+      return { kind: 'done', request: input.varint() };
+    case 33:
+      return { kind: 'deleted', shares: input.list(readInt) };
     case 5:
       return { kind: 'shareNames', request: input.varint(), names: input.list(readString) };
     case 6:

@@ -88,7 +88,16 @@ type Named = { id: TransactionId; number: number };
 /** The messages that a gateway sends, as docs/wire-format.md lays them out. */
 export const wire = {
   goodbye: (code: number) => new Writer().byte(2).byte(code).string('Goodbye.'),
-  opened: (request: number, shares: number[]) => new Writer().byte(4).varint(request).list(shares, writeInt),
+  opened: (request: number, shares: number[]) =>
+    new Writer()
+      .byte(4)
+      .varint(request)
+      .list(shares, writeInt)
+      .list(
+        shares.map(() => 0),
+        writeInt,
+      ),
+  deleted: (shares: number[]) => new Writer().byte(33).list(shares, writeInt),
   entry: (time: number, change: Change) => writeId(new Writer().varint(time), SOME_ID).bytes(bytesOf(change)),
   part: (share: number, entry: Writer) => new Writer().byte(6).varint(share).byte(0).bytes(entry.finish()),
   netChange: (share: number, change: Change) => new Writer().byte(6).varint(share).byte(1).bytes(bytesOf(change)),

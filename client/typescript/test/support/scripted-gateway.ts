@@ -45,7 +45,7 @@ export class ScriptedGateway {
       vi.useRealTimers();
     });
     const opening = hawser.open(['yard', 'ship']);
-    await gateway.#say(new Writer().byte(4).varint(1).varint(2).varint(1).varint(2));
+    await gateway.#say(new Writer().byte(4).varint(1).varint(2).varint(1).varint(2).varint(2).varint(0).varint(0));
     await gateway.endFrame(100);
     const shares = await opening;
     const [yard, ship] = shares.map((share) => share.map<string>('slots'));
@@ -93,8 +93,21 @@ export class ScriptedGateway {
     await this.#say(new Writer().byte(6).varint(share).byte(0).bytes(entry.subarray(fragments)));
   }
 
-  opened(request: number, share: number): Promise<void> {
-    return this.#say(new Writer().byte(4).varint(request).varint(1).varint(share));
+  opened(request: number, share: number, generation = 0): Promise<void> {
+    return this.#say(new Writer().byte(4).varint(request).varint(1).varint(share).varint(1).varint(generation));
+  }
+
+  refuseRequest(request: number): Promise<void> {
+    return this.#say(new Writer().byte(3).varint(request).byte(8).string('Not now.'));
+  }
+
+  deleted(share: number): Promise<void> {
+    return this.#say(new Writer().byte(33).varint(1).varint(share));
+  }
+
+  /** Ends a frame, and says in the same packet that a share has been deleted. */
+  endFrameAndDelete(view: number, share: number): Promise<void> {
+    return this.#say(new Writer().byte(7).varint(view).varint(0).byte(33).varint(1).varint(share));
   }
 
   askReceipt(): Promise<void> {

@@ -10,6 +10,7 @@ import dev.hawser.cli.admin.RemoveCommand;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.backup.BackupCommand;
 import dev.hawser.cli.backup.RestoreCommand;
+import dev.hawser.cli.data.DeleteCommand;
 import dev.hawser.cli.data.GetCommand;
 import dev.hawser.cli.data.ResolveCommand;
 import dev.hawser.cli.data.WatchCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             GetCommand.class,
             WatchCommand.class,
             ResolveCommand.class,
+            DeleteCommand.class,
         })
 public final class HawserCommand {
     private HawserCommand() {}

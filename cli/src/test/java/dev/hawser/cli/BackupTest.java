@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
+import dev.hawser.Ref;
 import dev.hawser.RefusedException;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
+import dev.hawser.ShareDeletedException;
 import dev.hawser.SharedCounter;
+import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
+import dev.hawser.Snapshot;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.cli.backup.Cut;
@@ -29,9 +33,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,6 +46,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
     private static final ClusterPlan SMALL = ClusterPlan.servers(1).groups(2);
+
+    private static final String BACKUP_OF_0_2_0 =
+            "SFdCSwAAAAEAAAAeXKRr8zsqHAe9Wy6B9de4AeD6mqeuNAIEY2FsbAR5YXJkAgAAABWRMr0TAAEIYm94ZXMBYjEJAAcFbG9hZGVk"
+                    + "AAAAIMbz/04BAQhzbG90cwFzMRQDYm94Dw8EY2FsbAhib3hlcwFiMQ==";
+
+    record Slot(Ref<String> box) {}
 
     private final Path file;
 
@@ -97,6 +109,88 @@ class BackupTest {
 
             assertThat(manifest.shares()).containsExactly("new", "old");
             assertThat(manifest.objects()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut() throws IOException, OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser application = cluster.connect();
+            SharedCounter aboard = application.create("call").counter("boxes");
+            SharedCounter ashore = application.create("yard").counter("boxes");
+            application.run(tx -> aboard.add(tx, 1));
+            var snapshotTaken = new AtomicBoolean();
+            Hawser backup = cluster.connect();
+            Hawser overtaken = spying(backup, call -> {
+                if (call.equals("snapshot") && backup.snapshot().holds("call")) {
+                    snapshotTaken.set(true);
+                } else if (snapshotTaken.get() && !application.list("call").isEmpty()) {
+                    application
+                            .runAsync(tx -> {
+                                aboard.add(tx, -1);
+                                ashore.add(tx, 1);
+                            })
+                            .join();
+                    application.delete("call");
+                }
+            });
+
+            Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(60)).writeTo(file);
+
+            assertThat(manifest.shares()).containsExactly("yard");
+            assertThat(manifest.objects()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void referencesReachTheSameSharesAfterARestoreAndNoLaterOnes() throws OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            SharedMap<String, Slot> slots = hawser.create("yard").map("slots", Slot.class);
+            for (String slot : List.of("first", "second", "departed")) {
+                String name = slot.equals("departed") ? "other" : "call";
+                SharedMap<String, String> boxes = hawser.create(name).map("boxes", String.class);
+                hawser.run(tx -> {
+                    boxes.put(tx, "box", slot);
+                    slots.put(tx, slot, new Slot(boxes.ref("box")));
+                });
+                if (!slot.equals("second")) {
+                    hawser.delete(name);
+                }
+            }
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+
+        try (var restored = TestCluster.start(SMALL)) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser hawser = restored.connect();
+            SharedMap<String, Slot> slots =
+                    hawser.create(List.of("yard", "call", "other")).get(0).map("slots", Slot.class);
+            Snapshot now = hawser.snapshot();
+
+            assertThat(slots.require(now, "second").box().get(now)).isEqualTo("second");
+            for (String stale : List.of("first", "departed")) {
+                assertThatThrownBy(() -> slots.require(now, stale).box().get(now))
+                        .isInstanceOf(ShareDeletedException.class);
+            }
+        }
+    }
+
+    @Test
+    void aBackupMadeByTheLastReleaseRestoresWithItsReferences() throws IOException {
+        Files.write(file, Base64.getDecoder().decode(BACKUP_OF_0_2_0));
+
+        try (var restored = TestCluster.start(SMALL)) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser hawser = restored.connect();
+            List<Share> shares = hawser.open(List.of("yard", "call"));
+            Ref<String> box = shares.get(0)
+                    .map("slots", Slot.class)
+                    .require(hawser.snapshot(), "s1")
+                    .box();
+
+            assertThat(box.get(hawser.snapshot())).isEqualTo("loaded");
+            assertThat(box).isEqualTo(shares.get(1).map("boxes", String.class).ref("b1"));
         }
     }
 

@@ -73,6 +73,13 @@ class CommandsTest {
             assertThat(watching.join().out())
                     .contains("yard/A\tslots\tA-2", "crate")
                     .doesNotContain("A-1");
+
+            hawser.create("call/7");
+            assertThat(run("status", "-c", addresses, "--shares", "call/").out())
+                    .containsPattern("call/7 +[1-9] +[1-3]\n")
+                    .doesNotContain("yard");
+            assertThat(run("delete", "-c", addresses, "call/7").out()).isEqualTo("Deleted 'call/7'.\n");
+            assertThat(run("delete", "-c", addresses, "call/7").status()).isEqualTo(1);
         }
         assertThat(fetch(files, "/health")).isEqualTo("healthy\n");
         assertThat(fetch(files, "/metrics"))

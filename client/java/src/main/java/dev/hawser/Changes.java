@@ -20,6 +20,12 @@ public interface Changes extends ChangeSet {
      */
     Snapshot before();
 
+    /**
+     * Returns the names of the shares that {@link #before} has, if only as unavailable, and that have been deleted since. Their objects
+     * are not among the changes. A watcher that keeps up has had their last commits in an earlier call.
+     */
+    List<String> deletedShares();
+
     /** Returns whole commits in their serial order: all of them, or none if this is a catch-up. */
     List<Commit> commits();
 }

@@ -44,7 +44,7 @@ public interface Hawser extends AutoCloseable {
      * Opens a share, blocking until its copy is in this process's view. Each call gives a handle of its own, and
      * the share stays open until all of them have been closed.
      *
-     * @throws NoSuchShareException if it was never created
+     * @throws NoSuchShareException if it was never created, or has been deleted
      */
     default Share open(String name) {
         return open(List.of(name)).get(0);
@@ -69,6 +69,29 @@ public interface Hawser extends AutoCloseable {
 
     /** Asks the cluster for the names of the shares that start with the prefix, in order. Blocks. */
     List<String> list(String prefix);
+
+    /**
+     * Deletes a share and all its objects, for good. It takes the admin right on the share, which need not be open here. Blocks.
+     *
+     * <p>Once this has returned, nothing more commits to the share, and its name is free. A commit that also touches other shares has taken
+     * place whole, or not at all. Every process that has the share open is told: see {@link Share#isDeleted} and {@link
+     * Changes#deletedShares}.
+     *
+     * @return false if there was no such share
+     * @throws UnavailableException if it did not finish by the deadline, as when a commit on the share is in doubt. If it has begun, the
+     *     cluster finishes it
+     */
+    boolean delete(String name);
+
+    /** Does what {@link #delete} does, without blocking. */
+    CompletableFuture<Boolean> deleteAsync(String name);
+
+    /**
+     * Asks the cluster which group holds a share, and which server leads that. Blocks.
+     *
+     * @throws NoSuchShareException if there is no such share
+     */
+    ShareLocation locate(String name);
 
     /**
      * Runs a transaction, and returns its body's value once the commit is durable and in this process's view.

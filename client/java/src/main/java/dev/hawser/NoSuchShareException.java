@@ -1,6 +1,6 @@
 package dev.hawser;
 
-/** A share was to be opened that nobody has created. */
+/** A share was to be opened that nobody has created, or that has been deleted. */
 public final class NoSuchShareException extends HawserException {
     private static final long serialVersionUID = 1;
 

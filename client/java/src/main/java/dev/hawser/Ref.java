@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A typed reference to a key of a {@link SharedMap} in any share. It is a plain value, which records may hold. Two are
  * equal if they name the same key of the same map. Following one needs its share to be open, and nothing keeps its
- * target from being deleted. Only the library implements it.
+ * target from being deleted. It means the very share that it was made in: once that has been deleted, following it throws
+ * {@link ShareNotOpenException}, and never reaches a later share of the same name. Only the library implements it.
  */
 public interface Ref<T> {
     /** Returns the name of the target's share. */

@@ -1,12 +1,5 @@
 package dev.hawser;
 
-import dev.hawser.client.collections.JsonInspector;
-import dev.hawser.client.collections.StoredCounter;
-import dev.hawser.client.collections.StoredList;
-import dev.hawser.client.collections.StoredMap;
-import dev.hawser.client.collections.StoredQueue;
-import dev.hawser.client.collections.StoredSet;
-
 /**
  * An open share: a named group of collections, of which this process has a live copy.
  *
@@ -31,40 +24,34 @@ public interface Share extends AutoCloseable {
     /** Returns the share's name. */
     String name();
 
+    /**
+     * Tells whether this process heard, while it had the share open, that it has been deleted. The handle then needs no closing, and its
+     * collections throw {@link ShareDeletedException} except on snapshots from before.
+     */
+    boolean isDeleted();
+
     /** Returns a map with string keys. */
     default <V> SharedMap<String, V> map(String name, Class<V> valueType) {
         return map(name, String.class, valueType);
     }
 
     /** Returns a map. */
-    default <K, V> SharedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType) {
-        return new StoredMap<>(name(), name, keyType, valueType);
-    }
+    <K, V> SharedMap<K, V> map(String name, Class<K> keyType, Class<V> valueType);
 
     /** Returns a set, whose elements have one of the key types. */
-    default <E> SharedSet<E> set(String name, Class<E> elementType) {
-        return new StoredSet<>(name(), name, elementType);
-    }
+    <E> SharedSet<E> set(String name, Class<E> elementType);
 
     /** Returns a counter without bounds. */
-    default SharedCounter counter(String name) {
-        return new StoredCounter(name(), name);
-    }
+    SharedCounter counter(String name);
 
     /** Returns a queue. */
-    default <V> SharedQueue<V> queue(String name, Class<V> valueType) {
-        return new StoredQueue<>(name(), name, valueType);
-    }
+    <V> SharedQueue<V> queue(String name, Class<V> valueType);
 
     /** Returns a list. */
-    default <V> SharedList<V> list(String name, Class<V> valueType) {
-        return new StoredList<>(name(), name, valueType);
-    }
+    <V> SharedList<V> list(String name, Class<V> valueType);
 
     /** Returns the share's contents as JSON, for tools that don't have its classes. */
-    default ShareInspector inspector() {
-        return new JsonInspector(name());
-    }
+    ShareInspector inspector();
 
     /**
      * Gives up this handle, without blocking. Closing it again does nothing.

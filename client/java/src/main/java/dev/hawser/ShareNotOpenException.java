@@ -1,11 +1,25 @@
 package dev.hawser;
 
-/** A share was used that is closed, was never opened, or was opened after the snapshot was taken. */
-public final class ShareNotOpenException extends HawserException {
+/** A share was used that is closed or deleted, was never opened, or was opened after the snapshot was taken. */
+public sealed class ShareNotOpenException extends HawserException permits ShareDeletedException {
     private static final long serialVersionUID = 1;
 
+    private final String share;
+
     public ShareNotOpenException(String share) {
-        super("Share '" + share
-                + "' is not open here. Open it first, and then take a snapshot or start a transaction.");
+        this(
+                share,
+                "Share '" + share
+                        + "' is not open here. Open it first, and then take a snapshot or start a transaction.");
+    }
+
+    ShareNotOpenException(String share, String message) {
+        super(message);
+        this.share = share;
+    }
+
+    /** Returns the name of the share. */
+    public String share() {
+        return share;
     }
 }

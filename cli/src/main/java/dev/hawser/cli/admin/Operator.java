@@ -6,6 +6,7 @@ import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.admin.ShareListing;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -54,6 +55,10 @@ final class Operator implements AutoCloseable {
 
     ClusterStatus status() {
         return Json.read(hawser.admin("status", "{}"), ClusterStatus.class);
+    }
+
+    ShareListing shares(String prefix) {
+        return Json.read(hawser.admin("shares", Json.write(Order.forPrefix(prefix))), ShareListing.class);
     }
 
     /** Gives an order, and returns the cluster's answer. */

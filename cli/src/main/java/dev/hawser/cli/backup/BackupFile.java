@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupFile implements Closeable {
     private static final int MAGIC = 0x4857424B;
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final int MAX_RECORD_BYTES = 128 << 20;
 
     private final Path path;
@@ -45,10 +45,11 @@ public final class BackupFile implements Closeable {
             throw new IOException(path + " is not a Hawser backup");
         }
         int format = in.readInt();
-        if (format != FORMAT) {
-            throw new IOException("%s has format %d, and this release reads format %d".formatted(path, format, FORMAT));
+        if (format < 1 || format > FORMAT) {
+            throw new IOException(
+                    "%s has format %d, and this release reads up to format %d".formatted(path, format, FORMAT));
         }
-        manifest = readRecord(Manifest::read);
+        manifest = readRecord(record -> Manifest.read(record, format));
     }
 
     /** Reads all of a backup, and fails unless it is whole. */

@@ -1,12 +1,16 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
+import dev.hawser.NoSuchShareException;
+import dev.hawser.Snapshot;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Doubt;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.ShareListing;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -19,26 +23,32 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** Every share of a cluster at one time, held in memory. It has every commit that was confirmed before it was asked for. */
 public final class Cut {
     private static final int BLOCK_BYTES = 256 << 10;
     private static final int SHARES_PER_OPEN = 1_024;
+    private static final String NO_NAME = "*";
     private static final Duration DOUBT_POLL = Duration.ofMillis(100);
 
     private final Manifest manifest;
     private final List<Pages> shares;
 
-    private Cut(long time, List<String> names, List<Pages> shares) {
-        this.shares = shares;
-        long objects = shares.stream().mapToLong(Pages::size).sum();
-        manifest = new Manifest(new SecureRandom().nextLong() | 1, time, Instant.now(), names, objects);
+    private Cut(long time, List<ShareCopy> copies) {
+        shares = copies.stream().map(ShareCopy::pages).toList();
+        manifest = new Manifest(
+                new SecureRandom().nextLong() | 1,
+                time,
+                Instant.now(),
+                copies.stream().map(ShareCopy::name).toList(),
+                shares.stream().mapToLong(Pages::size).sum(),
+                copies.stream().map(ShareCopy::generation).toList());
     }
 
     /**
@@ -48,37 +58,63 @@ public final class Cut {
      */
     public static Cut take(Hawser hawser, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
-        Set<String> open = new HashSet<>();
-        List<String> names = hawser.list("");
+        ShareListing listing = list(hawser);
+        long listedAtNanos = System.nanoTime();
         while (true) {
-            openMissing(hawser, names, open);
+            openMissing(hawser, listing);
+            // Objects may have been moved out of a share just before it was deleted, so a cut without it must be later
+            // than that.
             var snapshot = (RawSnapshot) hawser.snapshot();
+            boolean isFresh = listing.deletions() == 0
+                    || System.nanoTime() - listedAtNanos > snapshot.age().toNanos();
             // The snapshot may hold half of a commit whose other half is in a share created meanwhile. Such a share
-            // existed before the snapshot was taken, so a list asked for afterwards has it.
-            names = hawser.list("");
-            String obstacle = "new shares are created faster than they can be opened";
+            // existed before the snapshot was taken, so a list asked for afterwards has it, or counts its deletion.
+            long deletionsBefore = listing.deletions();
+            listing = list(hawser);
+            if (listing.deletions() != deletionsBefore) {
+                listedAtNanos = System.nanoTime();
+            }
+            List<ShareCopy> copies = live(listing)
+                    .filter(share -> holds(snapshot, share))
+                    .map(share -> snapshot.reader(share.name()).base())
+                    .toList();
+            Optional<ShareCopy> doubtful =
+                    copies.stream().filter(copy -> !copy.doubts().isEmpty()).findFirst();
+            String obstacle;
             if (!snapshot.unavailableShares().isEmpty()) {
                 obstacle = "the share " + snapshot.unavailableShares().get(0) + " is unavailable";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
-            } else if (open.containsAll(names)) {
-                Optional<String> doubtful = names.stream()
-                        .filter(name -> snapshot.reader(name).pages().firstIn(Doubt.KEYS) != null)
-                        .findFirst();
-                if (doubtful.isEmpty()) {
-                    return new Cut(
-                            snapshot.time(),
-                            names,
-                            names.stream()
-                                    .map(name -> snapshot.reader(name).pages())
-                                    .toList());
-                }
-                obstacle = "a commit to the share " + doubtful.get() + " is in doubt";
+            } else if (copies.size() < live(listing).count()) {
+                obstacle = "new shares are created faster than they can be opened";
+            } else if (!isFresh || listing.deletions() != deletionsBefore) {
+                obstacle = "shares are deleted without a pause";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
+            } else if (doubtful.isPresent()) {
+                obstacle = "a commit to the share " + doubtful.get().name() + " is in doubt";
+                LockSupport.parkNanos(DOUBT_POLL.toNanos());
+            } else {
+                return new Cut(snapshot.time(), copies);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");
             }
         }
+    }
+
+    private static ShareListing list(Hawser hawser) {
+        // Unlike an operator's command, this waits out a directory that is without a leader, and fails during a
+        // restore.
+        hawser.list(NO_NAME);
+        return Json.read(hawser.admin("shares", "{}"), ShareListing.class);
+    }
+
+    private static Stream<ShareListing.Item> live(ShareListing listing) {
+        return listing.shares().stream().filter(share -> !share.deleting());
+    }
+
+    private static boolean holds(RawSnapshot snapshot, ShareListing.Item share) {
+        return snapshot.holds(share.name())
+                && snapshot.reader(share.name()).base().generation() == share.generation();
     }
 
     /** Writes the cut to a new file, which gets its name only once it is whole and durable. */
@@ -123,12 +159,19 @@ public final class Cut {
         }
     }
 
-    private static void openMissing(Hawser hawser, List<String> names, Set<String> open) {
-        List<String> missing =
-                names.stream().filter(name -> !open.contains(name)).toList();
+    private static void openMissing(Hawser hawser, ShareListing listing) {
+        Snapshot snapshot = hawser.snapshot();
+        Set<String> unavailable = Set.copyOf(snapshot.unavailableShares());
+        List<String> missing = live(listing)
+                .map(ShareListing.Item::name)
+                .filter(name -> !snapshot.holds(name) && !unavailable.contains(name))
+                .toList();
         for (int from = 0; from < missing.size(); from += SHARES_PER_OPEN) {
-            hawser.open(missing.subList(from, Math.min(missing.size(), from + SHARES_PER_OPEN)));
+            try {
+                hawser.open(missing.subList(from, Math.min(missing.size(), from + SHARES_PER_OPEN)));
+            } catch (NoSuchShareException deleted) {
+                // The next list will not have it, and the others are opened then.
+            }
         }
-        open.addAll(missing);
     }
 }

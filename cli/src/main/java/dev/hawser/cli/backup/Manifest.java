@@ -3,6 +3,7 @@ package dev.hawser.cli.backup;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -11,22 +12,28 @@ import java.util.List;
  * @param id a random number other than 0, by which a cluster knows the backup that it is being filled from
  * @param time the cluster time of the cut: it holds exactly the commits up to then
  * @param takenAt when the cut was taken, by the clock of the machine that took it
+ * @param generations for each share, what references to it hold beside its name
  */
-public record Manifest(long id, long time, Instant takenAt, List<String> shares, long objects) {
+public record Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations) {
     void write(ByteWriter out) {
         out.writeLong(id)
                 .writeVarint(time)
                 .writeVarint(takenAt.toEpochMilli())
                 .writeStrings(shares)
-                .writeVarint(objects);
+                .writeVarint(objects)
+                .writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
     }
 
-    static Manifest read(ByteReader in) {
-        return new Manifest(
-                in.readLong(),
-                in.readVarint(),
-                Instant.ofEpochMilli(in.readVarint()),
-                in.readList(ByteReader::readString),
-                in.readVarint());
+    static Manifest read(ByteReader in, int format) {
+        long id = in.readLong();
+        long time = in.readVarint();
+        Instant takenAt = Instant.ofEpochMilli(in.readVarint());
+        List<String> shares = in.readList(ByteReader::readString);
+        long objects = in.readVarint();
+        // The release that wrote format 1 could not delete shares.
+        List<Long> generations =
+                format == 1 ? Collections.nCopies(shares.size(), 0L) : in.readList(ByteReader::readVarint);
+        ByteReader.require(generations.size() == shares.size(), "a share has no generation");
+        return new Manifest(id, time, takenAt, shares, objects, generations);
     }
 }

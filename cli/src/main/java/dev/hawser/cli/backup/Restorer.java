@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Fills a new cluster from a backup. It can be interrupted and run again, and then skips what is already there. */
 public final class Restorer {
@@ -47,15 +48,17 @@ public final class Restorer {
         try (Hawser hawser = connect.get();
                 BackupFile file = BackupFile.open(path)) {
             hawser.admin("begin-restore", order);
-            new Restorer(hawser).copy(manifest.shares(), file);
+            new Restorer(hawser).copy(manifest, file);
             hawser.admin("finish-restore", order);
         }
         return manifest;
     }
 
-    private void copy(List<String> names, BackupFile file) throws IOException {
-        List<String> hidden =
-                names.stream().map(name -> Provenance.RESTORING_PREFIX + name).toList();
+    private void copy(Manifest manifest, BackupFile file) throws IOException {
+        List<String> hidden = IntStream.range(0, manifest.shares().size())
+                .mapToObj(i -> Provenance.restoringName(
+                        manifest.shares().get(i), manifest.generations().get(i)))
+                .toList();
         Block block = file.nextBlock();
         for (int from = 0; from < hidden.size(); from += SHARES_AT_ONCE) {
             int to = Math.min(hidden.size(), from + SHARES_AT_ONCE);

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "watch",
-        header = "Print the objects of some shares as they change, until interrupted.",
+        header = "Print the objects of some shares as they change, until interrupted or all are deleted.",
         description = "Each line has the cluster time, share, collection, key and JSON, with tabs between. Lines with"
                 + " one time are one snapshot's changes: whole commits, merged if they came close together.")
 public final class WatchCommand extends PrintingCommand {
@@ -39,6 +39,7 @@ public final class WatchCommand extends PrintingCommand {
     private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
     private boolean started;
     private boolean closed;
+    private boolean allDeleted;
     private long lines;
 
     @Override
@@ -48,7 +49,7 @@ public final class WatchCommand extends PrintingCommand {
             // Each subscription has at most one call waiting, which bounds the queue.
             hawser.watch(calls::add, (snapshot, changes) -> print(shares, snapshot, changes));
             hawser.watchState(calls::add, this::print);
-            while (!closed && !out().checkError() && (maxLines == null || lines < maxLines)) {
+            while (!closed && !allDeleted && !out().checkError() && (maxLines == null || lines < maxLines)) {
                 calls.take().run();
             }
             return closed ? 1 : 0;
@@ -58,6 +59,9 @@ public final class WatchCommand extends PrintingCommand {
     private void print(List<Share> shares, Snapshot snapshot, Changes changes) {
         if (started || all) {
             for (Share share : shares) {
+                if (share.isDeleted() && !snapshot.holds(share.name())) {
+                    continue;
+                }
                 boolean wasUnavailable = changes.before().unavailableShares().contains(share.name());
                 if (snapshot.holds(share.name()) == wasUnavailable) {
                     err().println("-- " + share.name() + (wasUnavailable ? " is back" : " is unavailable"));
@@ -71,6 +75,8 @@ public final class WatchCommand extends PrintingCommand {
                 }
             }
         }
+        changes.deletedShares().forEach(name -> err().println("-- " + name + " has been deleted"));
+        allDeleted = snapshot.shares().isEmpty() && snapshot.unavailableShares().isEmpty();
         started = true;
     }
 

@@ -10,6 +10,7 @@ import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.shares.IdRanges;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -90,10 +91,12 @@ final class Specimens {
             return Instant.ofEpochMilli(random.nextInt(1 << 30));
         } else if (kind == ClosedTimes.class) {
             return ClosedTimes.of(1_000, new TreeMap<>(Map.of(7, (long) random.nextInt(1_000))));
+        } else if (kind == IdRanges.class) {
+            return IdRanges.of(1 + random.nextInt(300)).plus(IdRanges.of(1 + random.nextInt(300)));
         } else if (kind == Shares.class) {
             var founding = new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "")), 1, 2);
             var state = new DirectoryState(Directory.founded(founding), 0);
-            return new Command.CreateShares(List.of(text(), text()), false)
+            return new Command.CreateShares(List.of(text(), text()), 0, List.of())
                     .applyTo(state)
                     .directory()
                     .shares();

@@ -68,7 +68,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests);
         bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
-        questions = new Questions(settings, loop, inbox, connection, requests, openings);
+        questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
     }
 
     private void flush() {
@@ -153,6 +153,12 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             requests.onReply(opened.request(), opened);
         } else if (message instanceof ToProcess.ShareNames names) {
             requests.onReply(names.request(), names);
+        } else if (message instanceof ToProcess.Deleted deleted) {
+            views.onDeleted(deleted.shares());
+        } else if (message instanceof ToProcess.Located located) {
+            requests.onReply(located.request(), located);
+        } else if (message instanceof ToProcess.Done done) {
+            requests.onReply(done.request(), done);
         } else if (message instanceof ToProcess.Resolved resolved) {
             requests.onReply(resolved.request(), resolved);
         } else if (message instanceof ToProcess.Adopted adopted) {
@@ -227,5 +233,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     public void onShareClosed() {
         openings.advance();
         calls.onView(views.latest(), true);
+    }
+
+    @Override
+    public void onSharesDeleted() {
+        watchers.onSharesDeleted(views.latest());
+        onShareClosed();
     }
 }

@@ -7,6 +7,7 @@ import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
+import dev.hawser.ShareLocation;
 import dev.hawser.Snapshot;
 import dev.hawser.StageListener;
 import dev.hawser.Subscription;
@@ -133,6 +134,26 @@ public final class HawserClient implements Hawser {
     /** Does what {@link #list} does, without blocking. */
     public CompletableFuture<List<String>> listAsync(String prefix) {
         return offLoop(engine.questions.list(prefix));
+    }
+
+    @Override
+    public boolean delete(String name) {
+        return await(() -> engine.questions.delete(name));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteAsync(String name) {
+        return offLoop(engine.questions.delete(name));
+    }
+
+    @Override
+    public ShareLocation locate(String name) {
+        return await(() -> engine.questions.locate(name));
+    }
+
+    /** Does what {@link #locate} does, without blocking. */
+    public CompletableFuture<ShareLocation> locateAsync(String name) {
+        return offLoop(engine.questions.locate(name));
     }
 
     @Override

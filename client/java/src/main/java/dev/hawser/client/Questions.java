@@ -1,7 +1,10 @@
 package dev.hawser.client;
 
+import dev.hawser.HawserException;
+import dev.hawser.NoSuchShareException;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
+import dev.hawser.ShareLocation;
 import dev.hawser.TransactionId;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.connection.Connection;
@@ -10,8 +13,10 @@ import dev.hawser.client.connection.Requests;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.view.Openings;
+import dev.hawser.client.view.Views;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashSet;
@@ -20,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** The calls other than transactions that need the cluster. Any thread may make them. Their futures complete on the loop. */
@@ -32,6 +38,7 @@ final class Questions {
     private final Connection connection;
     private final Requests requests;
     private final Openings openings;
+    private final Views views;
     private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
 
     Questions(
@@ -40,7 +47,9 @@ final class Questions {
             Inbox inbox,
             Connection connection,
             Requests requests,
-            Openings openings) {
+            Openings openings,
+            Views views) {
+        this.views = views;
         this.timeoutMicros = ClientSettings.toMicros(settings.deadline());
         this.loop = loop;
         this.inbox = inbox;
@@ -58,6 +67,34 @@ final class Questions {
         Objects.requireNonNull(prefix);
         return ask(number -> new ToGateway.ListShares(number, prefix), ToProcess.ShareNames.class)
                 .thenApply(reply -> List.copyOf(reply.names()));
+    }
+
+    CompletableFuture<ShareLocation> locate(String name) {
+        return find(name).thenApply(found -> new ShareLocation(found.group(), found.leader()));
+    }
+
+    /**
+     * The request names the share's id, since it may be repeated after another share has taken the name.
+     * This process drops its own copy at once, or it would be given that if it created the name again.
+     */
+    CompletableFuture<Boolean> delete(String name) {
+        return find(name)
+                .thenCompose(found -> ask(number -> new ToGateway.Delete(number, found.share()), ToProcess.Done.class)
+                        .thenAccept(done -> views.onDeleted(List.of(found.share()))))
+                .thenApply(done -> true)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<ToProcess.Located> find(String name) {
+        Objects.requireNonNull(name);
+        return ask(
+                number -> new ToGateway.Locate(number, name),
+                ToProcess.Located.class,
+                problem -> problem.code() == Problem.Code.NO_SUCH_SHARE
+                        ? new NoSuchShareException(name)
+                        : Problems.toException(problem));
     }
 
     CompletableFuture<String> admin(String command, String arguments) {
@@ -98,12 +135,17 @@ final class Questions {
     }
 
     private <R extends ToProcess> CompletableFuture<R> ask(IntFunction<ToGateway> message, Class<R> replyType) {
+        return ask(message, replyType, Problems::toException);
+    }
+
+    private <R extends ToProcess> CompletableFuture<R> ask(
+            IntFunction<ToGateway> message, Class<R> replyType, Function<Problem, HawserException> toException) {
         return onLoop(result -> {
             Requests.Request request = requests.send(
                     message,
                     replyType,
                     result::complete,
-                    problem -> result.completeExceptionally(Problems.toException(problem)));
+                    problem -> result.completeExceptionally(toException.apply(problem)));
             Timer deadline = loop.schedule(
                     timeoutMicros,
                     () -> result.completeExceptionally(

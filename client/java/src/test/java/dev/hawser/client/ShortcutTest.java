@@ -268,6 +268,15 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void aShortcutWhoseHelloNamedADeletedShareIsClosed() {
+        assertThat(leader.isLinked()).isTrue();
+
+        leader.send(new ToProcess.Deleted(List.of(YARD)));
+
+        assertThat(leader.isLinked()).isFalse();
+    }
+
+    @Test
     void aShortcutThatLacksAShareIsNotUsed() {
         gateway.keepsViewFresh = true;
         leader.unavailable = List.of(YARD);

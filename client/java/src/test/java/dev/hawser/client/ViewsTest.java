@@ -204,16 +204,14 @@ class ViewsTest extends ClientStory {
         gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), ids), end(101));
 
         ToGateway.Hello hello = reconnect();
-        ToGateway.Open rest = gateway.take(ToGateway.Open.class);
+        ToGateway.Reopen rest = gateway.take(ToGateway.Reopen.class);
         assertThat(hello.encode()).hasSizeLessThan(16 << 10);
-        assertThat(hello.shares().size() + rest.names().size()).isEqualTo(6_002);
+        assertThat(hello.shares().size() + rest.shares().size()).isEqualTo(6_002);
         gateway.send(entry(YARD, 102, MOVE, put("slot", "empty")), end(102));
         assertThat(client.snapshot().time()).isEqualTo(101);
 
         gateway.send(
-                new ToProcess.Opened(
-                        rest.request(),
-                        rest.names().stream().map(Integer::valueOf).toList()),
+                new ToProcess.Opened(rest.request(), rest.shares()),
                 section(105_999, Section.Kind.FRESH_COPY, put("slot", "full")),
                 end(103));
         assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("empty");

@@ -7,6 +7,7 @@ import dev.hawser.Changes;
 import dev.hawser.Commit;
 import dev.hawser.Subscription;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.TxId;
@@ -195,7 +196,7 @@ class WatchersTest extends ClientStory {
     }
 
     private static List<String> keys(ChangeSet changes, String share) {
-        return Raw.changedKeys(changes, share, KeyRange.ALL).stream()
+        return Raw.changedKeys(changes, new ShareIdentity(share, 0), KeyRange.ALL).stream()
                 .map(Key::toString)
                 .toList();
     }

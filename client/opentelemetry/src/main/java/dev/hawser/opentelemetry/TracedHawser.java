@@ -5,6 +5,7 @@ import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
+import dev.hawser.ShareLocation;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
 import dev.hawser.Transaction;
@@ -80,6 +81,21 @@ final class TracedHawser implements Hawser {
     @Override
     public List<String> list(String prefix) {
         return hawser.list(prefix);
+    }
+
+    @Override
+    public boolean delete(String name) {
+        return hawser.delete(name);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteAsync(String name) {
+        return hawser.deleteAsync(name);
+    }
+
+    @Override
+    public ShareLocation locate(String name) {
+        return hawser.locate(name);
     }
 
     @Override

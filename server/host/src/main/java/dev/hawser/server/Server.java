@@ -18,6 +18,7 @@ import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.Heartbeats;
+import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.gateway.GatewayReport;
@@ -69,6 +70,7 @@ public final class Server {
     private final Heartbeats heartbeats;
     private final Membership membership;
     private final Survey survey;
+    private final Deletions deletions;
     private final ServerCatalog catalog;
     private final List<Loop> lanes;
     private final @Nullable LocalReplicas replicas;
@@ -105,7 +107,8 @@ public final class Server {
                 loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         survey = new Survey(control, courier, chores, this::report, world::usage);
-        catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey));
+        deletions = new Deletions(loop, courier, paths, copy, control.client());
+        catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey), deletions);
         copy.onLearned(directory -> {
             clock.witness(directory.provenance().startTime());
             membership.learn(directory);
@@ -226,7 +229,7 @@ public final class Server {
             return;
         }
         var mailbox = new ServerMailbox(
-                paths, control.slowLeaders(), heartbeats, control.client(), survey, this::forceRejoin);
+                paths, control.slowLeaders(), heartbeats, control.client(), deletions, survey, this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         if (replicas != null) {
             control.copy().onSaved(directory -> replicas.reconcile());
@@ -243,6 +246,7 @@ public final class Server {
 
     private void tick() {
         membership.keepRegistered();
+        deletions.tick();
         if (membership.isRemoved()) {
             shutdown.drainGateway();
         }

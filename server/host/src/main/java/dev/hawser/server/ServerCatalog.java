@@ -13,6 +13,7 @@ import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.peers.ClusterClock;
@@ -30,12 +31,14 @@ final class ServerCatalog implements Catalog {
     private final ClusterClock clock;
     private final Admin admin;
     private final ShareFinder finder;
+    private final Deletions deletions;
     private volatile List<Integer> servers;
     private volatile List<Member> serving = List.of();
     private volatile List<String> gateways = List.of();
     private volatile Map<Integer, String> gatewaysByServer = Map.of();
 
-    ServerCatalog(Control control, ClusterClock clock, Admin admin) {
+    ServerCatalog(Control control, ClusterClock clock, Admin admin, Deletions deletions) {
+        this.deletions = deletions;
         this.control = control;
         this.clock = clock;
         this.admin = admin;
@@ -132,6 +135,17 @@ final class ServerCatalog implements Catalog {
     @Override
     public void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer) {
         control.loop().execute(() -> finder.find(names, create, answer.on(loop)));
+    }
+
+    @Override
+    public void findLatest(String name, Loop loop, Answer<ShareEntry> answer) {
+        control.loop().execute(() -> finder.findLatest(name, answer.on(loop)));
+    }
+
+    @Override
+    public void delete(int id, Loop loop, Answer<Integer> answer) {
+        Answer<Integer> onLoop = answer.on(loop);
+        control.loop().execute(() -> deletions.delete(id, onLoop.after(directory -> onLoop.accept(id))));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.hawser.server;
 
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
+import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
@@ -15,6 +16,7 @@ record ServerMailbox(
         SlowLeaders slowLeaders,
         Heartbeats heartbeats,
         DirectoryClient client,
+        Deletions deletions,
         Survey survey,
         IntConsumer forceRejoin)
         implements Courier.Handler<ToServer> {
@@ -36,6 +38,8 @@ record ServerMailbox(
             heartbeats.onUpdate(update);
         } else if (message instanceof ToServer.Decided decided) {
             client.onDecided(decided);
+        } else if (message instanceof ToServer.Dropped dropped) {
+            deletions.onDropped(dropped.share());
         } else if (message instanceof ToServer.AskReport ask) {
             survey.onAskReport(from, ask);
         } else if (message instanceof ToServer.Report report) {

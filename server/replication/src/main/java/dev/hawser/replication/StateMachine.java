@@ -10,6 +10,11 @@ public interface StateMachine {
      */
     void apply(long index, byte[] command);
 
+    /** Returns about how many bytes of its state it has dropped so far by commands that were far smaller. A checkpoint frees them on the disk. */
+    default long droppedBytes() {
+        return 0;
+    }
+
     /** Freezes the state cheaply. The checkpoint is then read on another loop while commands go on being applied. */
     Checkpoint checkpoint();
 

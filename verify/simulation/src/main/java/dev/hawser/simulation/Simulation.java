@@ -7,6 +7,7 @@ import dev.hawser.simulation.acts.LostGroups;
 import dev.hawser.simulation.acts.Maintenance;
 import dev.hawser.simulation.acts.PartialCut;
 import dev.hawser.simulation.acts.Recovery;
+import dev.hawser.simulation.acts.ShipCalls;
 import dev.hawser.simulation.acts.Stage;
 import dev.hawser.simulation.acts.Storm;
 import dev.hawser.simulation.acts.Turmoil;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The run of one seed. A random cluster serves random applications through random faults. Then the faults are healed,
- * and it must recover. Each run goes on to one more act with time limits of its own. Last, both oracles judge it all.
+ * and it must recover. Each run goes on to one more act with time limits of its own, and some then delete shares. Last, both oracles judge it all.
  */
 public final class Simulation {
     private final long seed;
@@ -73,6 +74,9 @@ public final class Simulation {
         try {
             faults = new Turmoil(stage).play();
             playLastAct(stage);
+            if (dice.chance(0.2)) {
+                new ShipCalls(stage).play();
+            }
         } finally {
             // A wrong answer explains more than the stall or the crash that it led to, so it takes their place.
             commits = stage.audit().judge().committed();

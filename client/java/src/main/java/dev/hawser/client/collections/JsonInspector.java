@@ -5,6 +5,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
@@ -26,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a share by the rules of its keys alone. Collections of one name and different kinds are shown as one. */
 public final class JsonInspector implements ShareInspector {
-    private final String share;
+    private final ShareIdentity share;
 
-    public JsonInspector(String share) {
+    public JsonInspector(ShareIdentity share) {
         this.share = share;
     }
 

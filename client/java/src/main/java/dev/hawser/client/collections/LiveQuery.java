@@ -145,14 +145,17 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
 
         private static boolean differs(ShareWriter reads, ShareCopy later) {
             return !later.equals(reads.base())
-                    && (reads.firstChangedRead(later) != null
+                    && (later.generation() != reads.base().generation()
+                            || reads.firstChangedRead(later) != null
                             || (reads.firstDoubtfulRead(reads.base()) != null
                                     && reads.firstDoubtfulRead(later) == null));
         }
 
         private static ShareCopy copyOf(RawSnapshot snapshot, String share) {
             ShareReader reader = snapshot.reader(share);
-            return reader instanceof ShareCopy copy ? copy : ShareCopy.of(share, reader.pages());
+            return reader instanceof ShareCopy copy
+                    ? copy
+                    : ShareCopy.of(share, reader.base().generation(), reader.pages());
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.hawser.Transaction;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
@@ -23,19 +24,19 @@ import java.util.function.BiFunction;
 /** What all collections have in common: a share, and a prefix in it. */
 abstract class StoredCollection implements SharedCollection {
     final CollectionKey keys;
-    private final String share;
+    final ShareIdentity share;
 
     /** Whether the key type is known to be right. Threads may race on this, which only repeats the check. */
     private boolean keyTypeChecked;
 
-    StoredCollection(String share, String name, CollectionKind kind) {
+    StoredCollection(ShareIdentity share, String name, CollectionKind kind) {
         this.share = share;
         this.keys = CollectionKey.of(name, kind);
     }
 
     @Override
     public final String share() {
-        return share;
+        return share.name();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hawser.client.collections;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedCounter;
 import dev.hawser.Transaction;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.objects.Change;
@@ -17,11 +18,11 @@ public final class StoredCounter extends StoredCollection implements SharedCount
     private final long min;
     private final long max;
 
-    public StoredCounter(String share, String name) {
+    public StoredCounter(ShareIdentity share, String name) {
         this(share, name, Long.MIN_VALUE, Long.MAX_VALUE);
     }
 
-    private StoredCounter(String share, String name, long min, long max) {
+    private StoredCounter(ShareIdentity share, String name, long min, long max) {
         super(share, name, CollectionKind.COUNTER);
         this.min = min;
         this.max = max;
@@ -55,7 +56,7 @@ public final class StoredCounter extends StoredCollection implements SharedCount
         if (min > max) {
             throw new IllegalArgumentException("A counter's minimum " + min + " is above its maximum " + max + ".");
         }
-        return new StoredCounter(share(), name(), min, max);
+        return new StoredCounter(share, name(), min, max);
     }
 
     /** The leader checks a guard before any of the transaction's writes, so the bounds are shifted by all of them. */

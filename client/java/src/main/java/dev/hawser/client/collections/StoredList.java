@@ -5,6 +5,7 @@ import dev.hawser.SharedList;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
 import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.client.values.ReadOnly;
@@ -27,7 +28,7 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
     private final ObjectMapper<V> mapper;
     private final KeyRange positions;
 
-    public StoredList(String share, String name, Class<V> valueType) {
+    public StoredList(ShareIdentity share, String name, Class<V> valueType) {
         super(share, name, CollectionKind.LIST);
         mapper = ObjectMapper.of(valueType);
         positions = new ListOrder(keys.prefix()).positions();

@@ -12,6 +12,7 @@ import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKind;
@@ -31,7 +32,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     private final KeyClass<K> keyClass;
     private final ObjectMapper<V> mapper;
 
-    public StoredMap(String share, String name, Class<K> keyType, Class<V> valueType) {
+    public StoredMap(ShareIdentity share, String name, Class<K> keyType, Class<V> valueType) {
         super(share, name, CollectionKind.mapOf(KeyClass.of(keyType).stored()));
         keyClass = KeyClass.of(keyType);
         mapper = ObjectMapper.of(valueType);
@@ -125,7 +126,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public Ref<V> ref(K key) {
-        return new StoredRef<>(share(), store(key), mapper.type());
+        return new StoredRef<>(share, store(key), mapper.type());
     }
 
     @Override
@@ -140,7 +141,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public List<EntryChange<K, V>> changes(ChangeSet changes) {
-        return Raw.differences(changes, share(), keys.range()).stream()
+        return Raw.differences(changes, share, keys.range()).stream()
                 .map(difference -> new EntryChange<K, V>(
                         keyAt(difference.key()),
                         decodeIfPresent(difference.key(), difference.before()),

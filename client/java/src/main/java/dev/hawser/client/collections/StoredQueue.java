@@ -4,6 +4,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.SharedQueue;
 import dev.hawser.Transaction;
 import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredQueue<V> extends StoredCollection implements SharedQueue<V> {
     private final ObjectMapper<V> mapper;
 
-    public StoredQueue(String share, String name, Class<V> valueType) {
+    public StoredQueue(ShareIdentity share, String name, Class<V> valueType) {
         super(share, name, CollectionKind.QUEUE);
         mapper = ObjectMapper.of(valueType);
     }

@@ -5,6 +5,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.SharedSet;
 import dev.hawser.Transaction;
 import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
@@ -14,7 +15,7 @@ import java.util.List;
 public final class StoredSet<E> extends StoredCollection implements SharedSet<E> {
     private final KeyClass<E> elementClass;
 
-    public StoredSet(String share, String name, Class<E> elementType) {
+    public StoredSet(ShareIdentity share, String name, Class<E> elementType) {
         super(share, name, CollectionKind.setOf(KeyClass.of(elementType).stored()));
         elementClass = KeyClass.of(elementType);
     }

@@ -1,28 +1,35 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Stores a reference as its target's share and key. */
+/** Stores a reference as its target's share and key, and the share's generation unless that is 0. */
 record RefCodec(Class<?> target) implements Codec {
     @Override
     public byte[] encode(Object value) {
         StoredRef<?> ref = (StoredRef<?>) value;
-        return Values.ofParts(
-                Tag.REF,
-                List.of(
-                        ref.share().getBytes(StandardCharsets.UTF_8),
-                        ref.storedKey().bytes()));
+        List<byte[]> parts = new ArrayList<>(List.of(
+                ref.share().getBytes(StandardCharsets.UTF_8), ref.storedKey().bytes()));
+        if (ref.target().generation() != 0) {
+            parts.add(new ByteWriter().writeVarint(ref.target().generation()).toArray());
+        }
+        return Values.ofParts(Tag.REF, parts);
     }
 
     @Override
     public Object decode(Slice value) {
         ByteReader in = Tag.REF.payload(value).reader();
-        return new StoredRef<>(in.readString(), Key.read(in), target);
+        String share = in.readString();
+        Key key = Key.read(in);
+        long generation = in.hasMore() ? in.readSlice().reader().readVarint() : 0;
+        return new StoredRef<>(new ShareIdentity(share, generation), key, target);
     }
 }

@@ -5,6 +5,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.Ref;
 import dev.hawser.Transaction;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -12,7 +13,12 @@ import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link Ref}. The type only says how to read the target, and plays no part in equality. */
-public record StoredRef<T>(@Override String share, Key storedKey, Class<T> type) implements Ref<T> {
+public record StoredRef<T>(ShareIdentity target, Key storedKey, Class<T> type) implements Ref<T> {
+    @Override
+    public String share() {
+        return target.name();
+    }
+
     @Override
     public String map() {
         return collection().name();
@@ -25,7 +31,7 @@ public record StoredRef<T>(@Override String share, Key storedKey, Class<T> type)
 
     @Override
     public @Nullable T get(ReadContext context) {
-        return ObjectMapper.of(type).get(Raw.reader(context, share), storedKey);
+        return ObjectMapper.of(type).get(Raw.reader(context, target), storedKey);
     }
 
     @Override
@@ -39,27 +45,27 @@ public record StoredRef<T>(@Override String share, Key storedKey, Class<T> type)
 
     @Override
     public void set(Transaction tx, T value) {
-        ObjectMapper.of(type).put(Raw.writer(tx, share), storedKey, value);
+        ObjectMapper.of(type).put(Raw.writer(tx, target), storedKey, value);
     }
 
     @Override
     public void delete(Transaction tx) {
-        Raw.writer(tx, share).write(new Change.Delete(storedKey));
+        Raw.writer(tx, target).write(new Change.Delete(storedKey));
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof StoredRef<?> that && share.equals(that.share) && storedKey.equals(that.storedKey);
+        return other instanceof StoredRef<?> that && target.equals(that.target) && storedKey.equals(that.storedKey);
     }
 
     @Override
     public int hashCode() {
-        return 31 * share.hashCode() + storedKey.hashCode();
+        return 31 * target.hashCode() + storedKey.hashCode();
     }
 
     @Override
     public String toString() {
-        return share + ":" + CollectionKey.describe(storedKey);
+        return target + ":" + CollectionKey.describe(storedKey);
     }
 
     private CollectionKey collection() {

@@ -2,6 +2,7 @@ package dev.hawser.client.raw;
 
 import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
+import dev.hawser.ShareNotOpenException;
 import dev.hawser.Transaction;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -25,18 +26,36 @@ public final class Raw {
         return inside(tx, RawTransaction.class).writer(share);
     }
 
+    public static ShareReader reader(ReadContext context, ShareIdentity share) {
+        try {
+            ShareReader reader = reader(context, share.name());
+            share.require(reader.base());
+            return reader;
+        } catch (ShareNotOpenException absent) {
+            throw share.isDeleted() ? share.absence() : absent;
+        }
+    }
+
+    public static ShareWriter writer(Transaction tx, ShareIdentity share) {
+        return (ShareWriter) reader(inside(tx, RawTransaction.class), share);
+    }
+
     /** Returns the changed keys that lie in a range of a share, in order and each once. */
-    public static Set<Key> changedKeys(ChangeSet changes, String share, KeyRange range) {
+    public static Set<Key> changedKeys(ChangeSet changes, ShareIdentity share, KeyRange range) {
         Set<Key> keys = new TreeSet<>();
-        inside(changes, RawChanges.class).forEachKey(share, range, keys::add);
+        RawChanges raw = inside(changes, RawChanges.class);
+        if (raw.after().holds(share.name())
+                && raw.after().reader(share.name()).base().generation() == share.generation()) {
+            raw.forEachKey(share.name(), range, keys::add);
+        }
         return keys;
     }
 
     /** Returns the objects that differ in a range of a share, in key order. */
-    public static List<Difference> differences(ChangeSet changes, String share, KeyRange range) {
+    public static List<Difference> differences(ChangeSet changes, ShareIdentity share, KeyRange range) {
         RawChanges raw = inside(changes, RawChanges.class);
         return changedKeys(changes, share, range).stream()
-                .map(key -> raw.differenceAt(share, key))
+                .map(key -> raw.differenceAt(share.name(), key))
                 .filter(difference -> !Arrays.equals(difference.before(), difference.after()))
                 .toList();
     }

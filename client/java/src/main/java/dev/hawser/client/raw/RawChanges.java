@@ -7,6 +7,9 @@ import java.util.function.Consumer;
 
 /** What every {@link ChangeSet} is on the inside. */
 public interface RawChanges extends ChangeSet {
+    /** Returns the snapshot that the watcher is given with these changes. Its shares are the ones that their names mean. */
+    RawSnapshot after();
+
     /** Visits the changed keys that lie in a range of a share, in any order and perhaps more than once. */
     void forEachKey(String share, KeyRange range, Consumer<Key> visitor);
 

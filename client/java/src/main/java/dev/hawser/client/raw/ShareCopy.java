@@ -17,22 +17,24 @@ import org.jspecify.annotations.Nullable;
 /** One share at one time. It never changes, and any thread may read it. Reading a key that is in doubt throws. */
 public final class ShareCopy implements ShareReader {
     private final String name;
+    private final long generation;
     private final Contents objects;
     private final List<Doubt> doubts;
 
     /** Takes the objects, and the doubts that are among them. */
-    public ShareCopy(String name, Contents objects, List<Doubt> doubts) {
+    public ShareCopy(String name, long generation, Contents objects, List<Doubt> doubts) {
         this.name = name;
+        this.generation = generation;
         this.objects = objects;
         this.doubts = doubts;
     }
 
-    public static ShareCopy of(String name, Pages objects) {
+    public static ShareCopy of(String name, long generation, Pages objects) {
         List<Doubt> doubts = new ArrayList<>(0);
         for (PageCursor cursor = objects.scan(Doubt.KEYS); cursor.next(); ) {
             doubts.add(Doubt.fromObject(cursor.value()));
         }
-        return new ShareCopy(name, new Contents(objects), List.copyOf(doubts));
+        return new ShareCopy(name, generation, new Contents(objects), List.copyOf(doubts));
     }
 
     public Contents contents() {
@@ -45,6 +47,11 @@ public final class ShareCopy implements ShareReader {
 
     public String name() {
         return name;
+    }
+
+    /** See {@link ShareIdentity#generation}. */
+    public long generation() {
+        return generation;
     }
 
     @Override

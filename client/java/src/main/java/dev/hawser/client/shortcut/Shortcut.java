@@ -190,6 +190,9 @@ final class Shortcut implements Link.Listener {
     private void take(ToProcess message) {
         if (message instanceof ToProcess.Goodbye goodbye) {
             owner.onFailed(this, goodbye.problem().text());
+        } else if (message instanceof ToProcess.Deleted) {
+            // Its frames would pass for proof that the share has had no more commits.
+            owner.onFailed(this, "one of its shares has been deleted");
         } else if (!welcomed) {
             ByteReader.require(
                     message instanceof ToProcess.Welcome welcome && welcome.cluster() == cluster,

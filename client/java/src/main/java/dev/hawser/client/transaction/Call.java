@@ -4,7 +4,6 @@ import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.Outcome.Visibility;
 import dev.hawser.RefusalReason;
-import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.safety.Attempts;
@@ -171,7 +170,7 @@ final class Call {
         if (closed != null && calls.views.latest().holds(closed.name())) {
             runAgain();
         } else if (closed != null) {
-            end(Ending.threw(new ShareNotOpenException(closed.name())));
+            end(Ending.threw(closed.identity().absence()));
         }
         return closed != null;
     }
@@ -256,10 +255,12 @@ final class Call {
         }
         if (byShortcut) {
             delivery.resend();
-        } else if (attempts.isOutcomeUnknown()) {
+        } else if (!attempts.isOutcomeUnknown()) {
+            end(diagnosis.refused(refusal.problem(), submission()));
+        } else if (submission().deletedShare() == null) {
             delivery.resendSoon();
         } else {
-            end(diagnosis.refused(refusal.problem()));
+            giveUp();
         }
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.Conflict;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
+import dev.hawser.ShareDeletedException;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.raw.ShareCopy;
@@ -17,6 +18,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,14 @@ final class Diagnosis {
 
     Ending refused(Problem problem) {
         return refused(Problems.toRefusal(problem), problem.text());
+    }
+
+    /** A gateway refuses an attempt on a share once it has told the process of the deletion. */
+    Ending refused(Problem problem, Submission attempt) {
+        ShareHandle deleted = attempt.deletedShare();
+        return deleted == null
+                ? refused(problem)
+                : Ending.threw(deleted.identity().absence());
     }
 
     /** Refuses a call that cannot get through the process's queue in time. */
@@ -163,6 +173,14 @@ final class Diagnosis {
                         target != null && attempt.bounds(target)
                                 ? AbortReason.OUT_OF_BOUNDS
                                 : AbortReason.GUARD_FAILED);
+            // A vote that is repeated from the ledger names no share.
+            case SHARE_DELETED ->
+                Ending.threw(new ShareDeletedException(
+                        target != null
+                                ? target.share.name()
+                                : attempt.shares.stream()
+                                        .map(ShareHandle::name)
+                                        .collect(Collectors.joining("' or '"))));
             case FENCED -> aborted(AbortReason.FENCED);
             case OBJECT_TOO_LARGE ->
                 refused(

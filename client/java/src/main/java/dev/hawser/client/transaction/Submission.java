@@ -83,6 +83,12 @@ final class Submission {
         return shares.isEmpty();
     }
 
+    /** Returns one of its shares that has been deleted, or null. No gateway will take another copy of it then. */
+    @Nullable
+    ShareHandle deletedShare() {
+        return shares.stream().filter(ShareHandle::isDeleted).findFirst().orElse(null);
+    }
+
     Stream<ShareHandle> writtenShares() {
         return IntStream.range(0, shares.size())
                 .filter(i -> !attempt.parts().get(i).writes().isEmpty())

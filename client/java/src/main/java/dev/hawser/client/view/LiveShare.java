@@ -62,7 +62,7 @@ final class LiveShare {
         seed = joinedAt + handle.id();
         editor = new ContentsEditor(Pages.EMPTY, seed, helper);
         this.handle = handle;
-        copy = ShareCopy.of(handle.name(), Pages.EMPTY);
+        copy = ShareCopy.of(handle.name(), handle.identity().generation(), Pages.EMPTY);
     }
 
     ShareCopy copy() {
@@ -113,8 +113,8 @@ final class LiveShare {
     boolean keepStaged() {
         List<Doubt> before = doubts();
         copy = stagedCatchUp || stagedDoubts
-                ? ShareCopy.of(handle.name(), editor.fold())
-                : new ShareCopy(handle.name(), editor.freeze(), before);
+                ? ShareCopy.of(handle.name(), handle.identity().generation(), editor.fold())
+                : new ShareCopy(handle.name(), handle.identity().generation(), editor.freeze(), before);
         standing = Standing.CURRENT;
         endStaging();
         return !doubts().equals(before);

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,13 +93,13 @@ public final class Openings {
 
     /** Asks for the shares that the new session's greeting had no room for, and those that were just joining. */
     public void onWelcome() {
-        List<String> adrift = views.namesAdrift().stream()
-                .filter(name -> !askedFor.containsKey(name))
+        List<LiveShare> adrift = views.sharesAdrift().stream()
+                .filter(share -> !askedFor.containsKey(share.handle.name()))
                 .toList();
         if (!adrift.isEmpty()) {
-            ask(adrift, false, problem -> {
+            reopen(adrift, share -> 0, views::rejoinAfresh, problem -> {
                 LOG.error("{} shares could not be opened again, and are now closed. {}", adrift.size(), problem.text());
-                adrift.stream().map(views::named).filter(Objects::nonNull).forEach(views::drop);
+                adrift.stream().filter(this::isOpen).forEach(views::drop);
             });
         }
         advance();
@@ -128,31 +129,47 @@ public final class Openings {
      * shares are worth another.
      */
     void askBack(List<LiveShare> shares) {
-        List<String> names = shares.stream().map(share -> share.handle.name()).toList();
-        List<Long> times = shares.stream().map(share -> share.asideAt).toList();
+        reopen(shares, share -> share.asideAt, views::rejoin, problem -> {}).retryOnlyWhile(() -> false);
+    }
+
+    /** Asks by id, so that no later share of the same name can take the place of one that has been deleted. */
+    private Requests.Request reopen(
+            List<LiveShare> shares,
+            ToLongFunction<LiveShare> viewOfCopy,
+            Consumer<LiveShare> onBack,
+            Consumer<Problem> onFailure) {
+        List<Integer> ids = shares.stream().map(share -> share.handle.id()).toList();
+        List<Long> times = shares.stream().map(viewOfCopy::applyAsLong).toList();
         beforeAsking.run();
         Requests.Request request = requests.send(
-                        number -> new ToGateway.Reopen(number, names, times),
-                        ToProcess.Opened.class,
-                        opened -> onAnswerAbout(shares, true),
-                        problem -> onAnswerAbout(shares, false))
-                .retryOnlyWhile(() -> false);
+                number -> new ToGateway.Reopen(number, ids, times),
+                ToProcess.Opened.class,
+                opened -> onAnswerAbout(shares, onBack),
+                problem -> {
+                    onFailure.accept(problem);
+                    onAnswerAbout(shares, share -> {});
+                });
         shares.forEach(share -> share.askedBack = true);
-        names.forEach(name -> askedFor.put(name, request));
+        shares.forEach(share -> askedFor.put(share.handle.name(), request));
+        return request;
     }
 
     /** A share that has been closed meanwhile has lost its copy, so whoever wants it again must open it anew. */
-    private void onAnswerAbout(List<LiveShare> shares, boolean areBack) {
+    private void onAnswerAbout(List<LiveShare> shares, Consumer<LiveShare> ifStillOpen) {
         for (LiveShare share : shares) {
             share.askedBack = false;
             askedFor.remove(share.handle.name());
-            if (views.named(share.handle.name()) == null) {
+            if (isOpen(share)) {
+                ifStillOpen.accept(share);
+            } else {
                 views.sendClose(share);
-            } else if (areBack) {
-                views.rejoin(share);
             }
         }
         advance();
+    }
+
+    private boolean isOpen(LiveShare share) {
+        return views.named(share.handle.name()) != null;
     }
 
     private Requests.Request ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
@@ -160,7 +177,7 @@ public final class Openings {
         Requests.Request request = requests.send(
                 number -> new ToGateway.Open(number, names, create),
                 ToProcess.Opened.class,
-                opened -> onOpened(names, opened.shares()),
+                opened -> onOpened(names, opened),
                 problem -> {
                     names.forEach(askedFor::remove);
                     onFailure.accept(problem);
@@ -170,11 +187,14 @@ public final class Openings {
         return request;
     }
 
-    private void onOpened(List<String> names, List<Integer> ids) {
+    private void onOpened(List<String> names, ToProcess.Opened opened) {
+        List<Integer> ids = opened.shares();
         names.forEach(askedFor::remove);
-        ByteReader.require(ids.size() == names.size(), "other shares are opened than were asked for");
+        ByteReader.require(
+                ids.size() == names.size() && opened.generations().size() == names.size(),
+                "other shares are opened than were asked for");
         for (int i = 0; i < ids.size(); i++) {
-            views.join(ids.get(i), names.get(i));
+            views.join(ids.get(i), names.get(i), opened.generations().get(i));
         }
         dropUnwanted(names);
     }

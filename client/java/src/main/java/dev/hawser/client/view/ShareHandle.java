@@ -1,21 +1,23 @@
 package dev.hawser.client.view;
 
+import dev.hawser.client.raw.ShareIdentity;
+
 /**
- * One stay of a share in the process, from its first opening until its last user closes it. Opening it again after that
+ * One stay of a share in the process, from its first opening until its last user closes it or it is deleted. Opening it again after that
  * gives a new handle. The application never sees this: each of its calls gets a {@link CountedShare} of its own.
  */
 public final class ShareHandle {
     private final int id;
-    private final String name;
+    private final ShareIdentity identity;
     private volatile boolean closed;
     private volatile int movedTo;
 
     /** How many {@link CountedShare}s are open. Guarded by the lock of {@link Views}. */
     long users;
 
-    ShareHandle(int id, String name) {
+    ShareHandle(int id, ShareIdentity identity) {
         this.id = id;
-        this.name = name;
+        this.identity = identity;
     }
 
     public int id() {
@@ -23,7 +25,15 @@ public final class ShareHandle {
     }
 
     public String name() {
-        return name;
+        return identity.name();
+    }
+
+    public ShareIdentity identity() {
+        return identity;
+    }
+
+    public boolean isDeleted() {
+        return identity.isDeleted();
     }
 
     public boolean isClosed() {
@@ -45,6 +55,6 @@ public final class ShareHandle {
 
     @Override
     public String toString() {
-        return name;
+        return name();
     }
 }

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The open shares at one time. It points to no other view, so holding it pins one old copy and no chain. */
@@ -88,10 +90,35 @@ public final class View implements RawSnapshot {
 
     /** Returns this view less the shares that have been closed since it was made. */
     public View withoutClosedShares() {
+        return without(ShareHandle::isClosed);
+    }
+
+    /** Returns this view less the shares that the application has closed. It keeps deleted ones, whose last commits a watcher may not have had. */
+    public View withoutUnwantedShares() {
+        return without(handle -> handle.isClosed() && !handle.isDeleted());
+    }
+
+    /** Returns the names of this view's shares, the unavailable ones included, that a later view lacks because they have been deleted. */
+    public List<String> sharesDeletedBy(View later) {
+        return allHandles()
+                .filter(handle -> handle.isDeleted() && has(handle) && !later.has(handle))
+                .map(ShareHandle::name)
+                .toList();
+    }
+
+    private Stream<ShareHandle> allHandles() {
+        return Stream.concat(layout.handles.stream(), layout.unavailable.stream());
+    }
+
+    private boolean has(ShareHandle handle) {
+        return holds(handle.name()) ? handle(handle.name()).equals(handle) : layout.unavailable.contains(handle);
+    }
+
+    private View without(Predicate<ShareHandle> leftOut) {
         View view = this;
         for (List<ShareHandle> handles : List.of(layout.handles, layout.unavailable)) {
             for (ShareHandle handle : handles) {
-                if (handle.isClosed()) {
+                if (leftOut.test(handle)) {
                     view = view.without(handle.name());
                 }
             }
@@ -142,7 +169,7 @@ public final class View implements RawSnapshot {
 
     @Override
     public Share share(String name) {
-        return new CountedShare(reader(name).name(), () -> {});
+        return new CountedShare(handle(reader(name).name()).identity(), () -> {});
     }
 
     @Override

@@ -5,6 +5,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.Share;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Moment;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -303,24 +304,27 @@ public final class Views {
         return byName.get(name);
     }
 
-    List<String> namesAdrift() {
+    List<LiveShare> sharesAdrift() {
         return adrift.stream()
                 .filter(share -> share.standing == Standing.ADRIFT)
-                .map(share -> share.handle.name())
                 .toList();
     }
 
-    /** Expects a copy of the share in the next frame. */
-    void join(int id, String name) {
-        LiveShare share = byName.get(name);
-        if (share == null) {
-            share = new LiveShare(new ShareHandle(id, name), loop.nowMicros(), helper);
-            byId.put(id, share);
-            byName.put(name, share);
-        } else {
-            ByteReader.require(share.handle.id() == id, "a share has changed its id");
-            share.standing = Standing.REJOINING;
-        }
+    /** Expects a copy of a share that is not open in the next frame. */
+    void join(int id, String name, long generation) {
+        var share = new LiveShare(new ShareHandle(id, new ShareIdentity(name, generation)), loop.nowMicros(), helper);
+        byId.put(id, share);
+        byName.put(name, share);
+        expectCopyOf(share);
+    }
+
+    /** Expects a new copy of a share that was adrift in the next frame. */
+    void rejoinAfresh(LiveShare share) {
+        share.standing = Standing.REJOINING;
+        expectCopyOf(share);
+    }
+
+    private void expectCopyOf(LiveShare share) {
         share.stageEmptyCopy();
         staging.add(share);
         stagedCatchUp = true;
@@ -332,6 +336,19 @@ public final class Views {
         share.stageCatchUp();
         staging.add(share);
         stagedCatchUp = true;
+    }
+
+    /** Closes those of the shares that are open, whoever is using them, and tells the watchers. */
+    public void onDeleted(List<Integer> ids) {
+        List<LiveShare> deleted =
+                ids.stream().distinct().map(byId::get).filter(Objects::nonNull).toList();
+        for (LiveShare share : deleted) {
+            share.handle.identity().markDeleted();
+            drop(share);
+        }
+        if (!deleted.isEmpty()) {
+            listener.onSharesDeleted();
+        }
     }
 
     /** Closes a share from the loop. */
@@ -367,7 +384,7 @@ public final class Views {
         for (String name : names) {
             ShareHandle handle = latest.handle(name);
             handle.users++;
-            shares.add(new CountedShare(name, () -> release(handle)));
+            shares.add(new CountedShare(handle.identity(), () -> release(handle)));
         }
         return List.copyOf(shares);
     }
@@ -447,5 +464,8 @@ public final class Views {
         void onView(View view, @Nullable Trail trail);
 
         void onShareClosed();
+
+        /** Hears that the latest view has lost shares, and is otherwise the same. */
+        void onSharesDeleted();
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.Snapshot;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.Difference;
 import dev.hawser.client.raw.RawChanges;
+import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.View;
 import dev.hawser.kernel.keys.Key;
@@ -48,6 +49,16 @@ final class CatchUp implements Changes, RawChanges {
     }
 
     @Override
+    public RawSnapshot after() {
+        return after;
+    }
+
+    @Override
+    public List<String> deletedShares() {
+        return before.sharesDeletedBy(after);
+    }
+
+    @Override
     public Difference differenceAt(String share, Key key) {
         ShareCopy oldCopy = oldCopyOf(share);
         return new Difference(key, oldCopy == null ? null : oldCopy.contents().get(key), after.peek(share, key));
@@ -71,7 +82,9 @@ final class CatchUp implements Changes, RawChanges {
     }
 
     private @Nullable ShareCopy oldCopyOf(String share) {
-        return after.holds(share) && lastSeen.containsKey(share) ? lastSeen.get(share) : before.find(share);
+        ShareCopy now = after.find(share);
+        ShareCopy old = now != null && lastSeen.containsKey(share) ? lastSeen.get(share) : before.find(share);
+        return now != null && old != null && old.generation() != now.generation() ? null : old;
     }
 
     private void visit(String share, KeyRange range, Predicate<Key> visitor) {

@@ -16,16 +16,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one {@link Watcher}. However slow that is, this keeps three views and one limited trail: what the watcher saw
- * last, the end of a catch-up that it has yet to see, and the commits since.
+ * Serves one {@link Watcher}. However slow that is, this keeps the view that the watcher saw last, and two lots of
+ * {@link News} of limited size.
  */
 final class ChangeNotifier extends Notifier {
     private final Watcher watcher;
     private final BooleanSupplier hasEnded;
     private @Nullable View seen;
-    private @Nullable View caughtUp;
-    private @Nullable View newest;
-    private Trail trail = new Trail();
+    private News news = new News();
+
+    /** What was waiting when a share was deleted. It is given first, as later views no longer have that share's last commits. */
+    private News beforeDeletion = new News();
 
     /** What the watcher last saw of the shares that are unavailable, so that it hears what has been deleted when they are back. */
     private Map<String, ShareCopy> lastSeen = Map.of();
@@ -38,49 +39,56 @@ final class ChangeNotifier extends Notifier {
 
     void start(View view) {
         synchronized (this) {
-            caughtUp = view;
+            news.caughtUp = view;
         }
         wake();
     }
 
     void offer(View view, Trail travelled) {
         synchronized (this) {
-            // Only what has waited counts against the limit, so that even the largest commit is given as one.
-            trail.limit();
-            trail.addAll(travelled);
-            newest = view;
-            if (trail.isBroken()) {
-                caughtUp = view;
-                newest = null;
-                trail = new Trail();
+            news.add(view, travelled);
+        }
+        wake();
+    }
+
+    /** Takes a view that differs from the last only in that some shares have been deleted. */
+    void offerDeletion(View view) {
+        synchronized (this) {
+            if (beforeDeletion.isEmpty()) {
+                beforeDeletion = news;
+                news = new News();
             }
+            news.add(view, new Trail());
         }
         wake();
     }
 
     @Override
     boolean hasNews() {
-        return caughtUp != null || newest != null;
+        return !beforeDeletion.isEmpty() || !news.isEmpty();
     }
 
     @Override
     Runnable takeNews() {
+        News next = beforeDeletion.isEmpty() ? news : beforeDeletion;
         // Shares may have been closed while the news waited for the executor.
-        View view = Objects.requireNonNull(caughtUp != null ? caughtUp : newest).withoutClosedShares();
+        View view = Objects.requireNonNull(next.caughtUp != null ? next.caughtUp : next.newest)
+                .withoutUnwantedShares();
         View before = seen == null ? view.withoutShares() : seen;
         Changes changes;
         boolean matters = true;
-        if (caughtUp != null) {
+        if (next.caughtUp != null) {
             changes = new CatchUp(before, view, lastSeen);
-            caughtUp = null;
+            next.caughtUp = null;
         } else {
-            changes = new LoggedChanges(before, trail, view);
+            changes = new LoggedChanges(before, next.trail, view);
             // A live query may have asked whether a share is held, so to it a closing is a change.
-            matters = trail.touchesAShareOf(view)
+            matters = next.trail.touchesAShareOf(view)
+                    || !changes.deletedShares().isEmpty()
                     || watcher instanceof LiveQuery
                     || !view.unavailableShares().equals(before.unavailableShares());
-            trail = new Trail();
-            newest = null;
+            next.trail = new Trail();
+            next.newest = null;
         }
         if (!matters || hasEnded.getAsBoolean()) {
             return () -> {};
@@ -99,5 +107,32 @@ final class ChangeNotifier extends Notifier {
             }
         }
         return copies;
+    }
+
+    /** The end of a catch-up that the watcher has yet to see, and the commits since. */
+    private static final class News {
+        @Nullable
+        View caughtUp;
+
+        @Nullable
+        View newest;
+
+        Trail trail = new Trail();
+
+        void add(View view, Trail travelled) {
+            // Only what has waited counts against the limit, so that even the largest commit is given as one.
+            trail.limit();
+            trail.addAll(travelled);
+            newest = view;
+            if (trail.isBroken()) {
+                caughtUp = view;
+                newest = null;
+                trail = new Trail();
+            }
+        }
+
+        boolean isEmpty() {
+            return caughtUp == null && newest == null;
+        }
     }
 }

@@ -5,6 +5,7 @@ import dev.hawser.Commit;
 import dev.hawser.Snapshot;
 import dev.hawser.client.raw.Difference;
 import dev.hawser.client.raw.RawChanges;
+import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -57,6 +58,16 @@ final class LoggedChanges implements Changes, RawChanges {
     }
 
     @Override
+    public RawSnapshot after() {
+        return view;
+    }
+
+    @Override
+    public List<String> deletedShares() {
+        return before.sharesDeletedBy(view);
+    }
+
+    @Override
     public Difference differenceAt(String share, Key key) {
         return new Difference(key, before.peek(share, key), view.peek(share, key));
     }
@@ -85,7 +96,7 @@ final class LoggedChanges implements Changes, RawChanges {
             if (view.holds(stretch.share())) {
                 stretch.forEachEntry(entry -> {
                     if (changesAnObject(entry)) {
-                        byId.computeIfAbsent(entry.id(), id -> new LoggedCommit(entry, replay))
+                        byId.computeIfAbsent(entry.id(), id -> new LoggedCommit(entry, replay, view))
                                 .add(stretch.share(), entry);
                     }
                 });

@@ -4,6 +4,7 @@ import dev.hawser.Commit;
 import dev.hawser.TransactionId;
 import dev.hawser.client.raw.Difference;
 import dev.hawser.client.raw.RawChanges;
+import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Doubt;
@@ -22,9 +23,11 @@ final class LoggedCommit implements Commit, RawChanges {
 
     private final List<Piece> pieces = new ArrayList<>(2);
     private final Replay replay;
+    private final RawSnapshot after;
     private LogEntry earliest;
 
-    LoggedCommit(LogEntry any, Replay replay) {
+    LoggedCommit(LogEntry any, Replay replay, RawSnapshot after) {
+        this.after = after;
         this.replay = replay;
         earliest = any;
     }
@@ -72,6 +75,11 @@ final class LoggedCommit implements Commit, RawChanges {
                 visitKeys(piece.entry, range, visitor);
             }
         }
+    }
+
+    @Override
+    public RawSnapshot after() {
+        return after;
     }
 
     @Override

@@ -58,6 +58,12 @@ public final class Watchers {
         }
     }
 
+    public void onSharesDeleted(View view) {
+        for (ChangeNotifier courier : ofChanges) {
+            courier.offerDeletion(view);
+        }
+    }
+
     public void onState(ConnectionState state) {
         for (StateNotifier notifier : ofState) {
             notifier.offer(state);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.hawser.Ref;
 import dev.hawser.client.collections.StoredMap;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.client.values.Json;
@@ -35,7 +36,8 @@ import org.junit.jupiter.api.Test;
 /** Holds this client to the published examples, which were not made by it. */
 class VectorsTest {
     private static final HexFormat HEX = HexFormat.of();
-    private static final Ref<Place> SLOT = new StoredMap<>("yard/A", "slots", String.class, Place.class).ref("A-12-3");
+    private static final Ref<Place> SLOT =
+            new StoredMap<>(new ShareIdentity("yard/A", 0), "slots", String.class, Place.class).ref("A-12-3");
 
     enum Status {
         LOADED
@@ -161,7 +163,12 @@ class VectorsTest {
                 plain("instant before 1970", Instant.ofEpochMilli(-500)),
                 plain("duration", Duration.ofSeconds(90)),
                 plain("decimal", new BigDecimal("-12.50")),
-                generic("reference", "ref", SLOT)));
+                generic("reference", "ref", SLOT),
+                generic(
+                        "reference into a later generation",
+                        "ref",
+                        new StoredMap<>(new ShareIdentity("yard/A", 300), "slots", String.class, Place.class)
+                                .ref("A-12-3"))));
     }
 
     private static Map.Entry<String, Example> plain(String name, Object value) {

@@ -182,6 +182,6 @@ class VersionsTest {
 
     private static ShareWriter shareWith(byte[] object) {
         Pages objects = Pages.EMPTY.with(List.of(new Change.Put(KEY, object)));
-        return new ShareWriter(ShareCopy.of("yard", objects), key -> {});
+        return new ShareWriter(ShareCopy.of("yard", 0, objects), key -> {});
     }
 }

@@ -21,7 +21,7 @@ class ShareWriterTest {
     private static final byte[] ONE = Fields.of("n", new byte[] {1});
     private static final byte[] TWO = Fields.of("n", new byte[] {2});
 
-    private final ShareCopy base = with(ShareCopy.of("yard", Pages.EMPTY), ONE, "b", "d", "f");
+    private final ShareCopy base = with(ShareCopy.of("yard", 0, Pages.EMPTY), ONE, "b", "d", "f");
     private final ShareWriter share = new ShareWriter(base, key -> {});
 
     @Test
@@ -67,7 +67,7 @@ class ShareWriterTest {
     void onlyKeysInDoubtAreUnreadable() {
         TxId id = new TxId(0, 1, 2);
         var doubt = new Change.Put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of("d")), List.of()).toObject());
-        ShareCopy doubtful = ShareCopy.of("yard", base.pages().with(List.of(doubt)));
+        ShareCopy doubtful = ShareCopy.of("yard", 0, base.pages().with(List.of(doubt)));
 
         assertThat(doubtful.get(Key.of("b"))).isEqualTo(ONE);
         doubtful.scan(range("a", "z"), (key, object) -> false);
@@ -91,6 +91,6 @@ class ShareWriterTest {
         for (String key : keys) {
             puts.add(new Change.Put(Key.of(key), object));
         }
-        return ShareCopy.of(copy.name(), copy.pages().with(puts));
+        return ShareCopy.of(copy.name(), 0, copy.pages().with(puts));
     }
 }

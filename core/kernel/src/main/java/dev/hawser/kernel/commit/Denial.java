@@ -36,7 +36,9 @@ public record Denial(Reason reason, int share, Key key) {
         /** It would grow the data, and some server's heap has no room for more. */
         CLUSTER_FULL(false),
         /** One of its shares is not in the group that it named, or has yet to arrive there. */
-        MOVED(true);
+        MOVED(true),
+        /** It uses a share that has been deleted. */
+        SHARE_DELETED(false);
 
         private final boolean worthRetrying;
 

@@ -15,6 +15,15 @@ public record LogEntry(long time, TxId id, Slice changes) {
     public static final Comparator<LogEntry> ORDER =
             Comparator.comparingLong(LogEntry::time).thenComparing(LogEntry::id);
 
+    /** Returns the entry that ends a deleted share's log. It has no changes, which no commit's entry can, and only gateways see it. */
+    public static LogEntry endAt(long time) {
+        return new LogEntry(time, new TxId(0, 0, 0), Slice.of(new byte[0]));
+    }
+
+    public boolean isEnd() {
+        return changes.length() == 0;
+    }
+
     public void forEachChange(Consumer<Change> action) {
         for (ByteReader in = changes.reader(); in.hasMore(); ) {
             action.accept(Change.read(in));

@@ -89,15 +89,16 @@ public sealed interface ToGateway extends Message {
 
     /**
      * Opens shares of which the process has kept old copies. It is answered like {@code Open}, and the frame brings what has changed since.
+     * Those that have been deleted are left out, after a {@code Deleted}.
      *
-     * @param views for each name, the view at which the copy was left
+     * @param views for each share, the view at which the copy was left, or 0 for an empty copy
      */
-    record Reopen(int request, List<String> names, List<Long> views) implements ToGateway {
+    record Reopen(int request, List<Integer> shares, List<Long> views) implements ToGateway {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(29)
                     .writeVarint(request)
-                    .writeStrings(names)
+                    .writeInts(shares)
                     .writeList(views, (Long view, ByteWriter list) -> list.writeVarint(view));
         }
     }
@@ -285,6 +286,22 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Asks which share has a name, and where it is. The answer is {@code Located}. */
+    record Locate(int request, String name) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(32).writeVarint(request).writeString(name);
+        }
+    }
+
+    /** Deletes a share. It names the id, so that a repeat cannot reach a later share of the same name. The answer is {@code Done}. */
+    record Delete(int request, int share) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(33).writeVarint(request).writeVarint(share);
+        }
+    }
+
     static ToGateway read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -321,8 +338,9 @@ public sealed interface ToGateway extends Message {
             case 20 -> new Waited(TxId.read(in), in.readVarint());
             case 24 -> new MayMove(in.readList(ByteReader::readString));
             case 28 -> new SetAside(in.readList(ByteReader::readInt));
-            case 29 ->
-                new Reopen(in.readInt(), in.readList(ByteReader::readString), in.readList(ByteReader::readVarint));
+            case 29 -> new Reopen(in.readInt(), in.readList(ByteReader::readInt), in.readList(ByteReader::readVarint));
+            case 32 -> new Locate(in.readInt(), in.readString());
+            case 33 -> new Delete(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
+import java.util.Collections;
 import java.util.List;
 
 /** What a gateway sends. */
@@ -45,11 +46,20 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    /** Gives the ids of the shares asked for, which join in the next frame. It never comes in the middle of a frame. */
-    record Opened(int request, List<Integer> shares) implements ToProcess {
+    /**
+     * Gives the ids of the shares asked for, which join in the next frame. It never comes in the middle of a frame.
+     *
+     * @param generations for each share, what tells it from earlier and later ones of its name
+     */
+    record Opened(int request, List<Integer> shares, List<Long> generations) implements ToProcess {
+        public Opened(int request, List<Integer> shares) {
+            this(request, shares, Collections.nCopies(shares.size(), 0L));
+        }
+
         @Override
         public void write(ByteWriter out) {
             out.writeByte(4).writeVarint(request).writeInts(shares);
+            out.writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
         }
     }
 
@@ -262,6 +272,41 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /**
+     * Answers {@code Locate}.
+     *
+     * @param leader the server that last led the group, or 0 if the gateway knows of none
+     */
+    record Located(int request, int share, int group, int leader) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(31)
+                    .writeVarint(request)
+                    .writeVarint(share)
+                    .writeVarint(group)
+                    .writeVarint(leader);
+        }
+    }
+
+    /** Answers {@code Delete}: the share takes no more commits, and its name is free. */
+    record Done(int request) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(32).writeVarint(request);
+        }
+    }
+
+    /**
+     * Says that some of the session's shares have been deleted, and that frames go on without them.
+     * A shortcut gets it only just after its welcome, and must then be closed.
+     */
+    record Deleted(List<Integer> shares) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(33).writeInts(shares);
+        }
+    }
+
     /** What became of an id. */
     enum Resolution {
         COMMITTED,
@@ -276,7 +321,7 @@ public sealed interface ToProcess extends Message {
             case 1 -> new Welcome(in.readLong(), in.readInt(), in.readVarint(), in.readList(ByteReader::readString));
             case 2 -> new Goodbye(Problem.read(in));
             case 3 -> new Failed(in.readInt(), Problem.read(in));
-            case 4 -> new Opened(in.readInt(), in.readList(ByteReader::readInt));
+            case 4 -> new Opened(in.readInt(), in.readList(ByteReader::readInt), in.readList(ByteReader::readVarint));
             case 5 -> new ShareNames(in.readInt(), in.readList(ByteReader::readString));
             case 6 -> new FramePart(Section.read(in));
             case 26 -> new AskReceipt();
@@ -300,6 +345,9 @@ public sealed interface ToProcess extends Message {
             case 21 ->
                 new Excerpt(in.readList(run -> new Excerpt.Run(run.readInt(), run.readVarint(), run.readSlice())));
             case 30 -> new Fallbacks(in.readList(ByteReader::readString));
+            case 31 -> new Located(in.readInt(), in.readInt(), in.readInt(), in.readInt());
+            case 32 -> new Done(in.readInt());
+            case 33 -> new Deleted(in.readList(ByteReader::readInt));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -83,7 +83,9 @@ class WireVectorsTest {
         messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
         messages.put("close", new ToGateway.Close(300));
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
-        messages.put("reopen", new ToGateway.Reopen(7, List.of("a"), List.of(300L)));
+        messages.put("reopen", new ToGateway.Reopen(7, List.of(2), List.of(300L)));
+        messages.put("locate", new ToGateway.Locate(8, "a"));
+        messages.put("delete", new ToGateway.Delete(9, 300));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
@@ -142,7 +144,10 @@ class WireVectorsTest {
         messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));
         messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));
         messages.put("failed", new ToProcess.Failed(1, PROBLEM));
-        messages.put("opened", new ToProcess.Opened(1, List.of(7, 300)));
+        messages.put("opened", new ToProcess.Opened(1, List.of(7, 300), List.of(0L, 200L)));
+        messages.put("located", new ToProcess.Located(8, 300, 2, 5));
+        messages.put("done", new ToProcess.Done(9));
+        messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
         messages.put("fragment", new ToProcess.Fragment(entries));

@@ -37,14 +37,21 @@ public interface Catalog extends Roster {
     ShareEntry share(int id);
 
     /**
-     * Finds shares, in the order of their names. Those in this server's copy need no other server. It fails with
+     * Finds shares, in the order of their names. Those in this server's copy need no other server, and so may have been deleted, which their
+     * groups will say. It fails with
      * {@code NO_SUCH_SHARE}, or with {@code INVALID} for a bad name or too many shares.
      *
      * @param create whether to create those that are missing
      */
     void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer);
 
-    /** Finds shares by id, in that order, or fails with {@code NO_SUCH_SHARE}. */
+    /** Finds the share that has the name at some moment after the call, or fails with {@code NO_SUCH_SHARE}. */
+    void findLatest(String name, Loop loop, Answer<ShareEntry> answer);
+
+    /** Deletes a share, and answers with its id once its name is free. The caller has checked the right to. */
+    void delete(int id, Loop loop, Answer<Integer> answer);
+
+    /** Finds shares by id, in that order, and leaves out deleted ones. It fails with {@code NO_SUCH_SHARE} for an id that none has had. */
     void findByIds(List<Integer> ids, Loop loop, Answer<List<ShareEntry>> answer);
 
     /** Lists, by name, every share with the prefix that was created before the call. */

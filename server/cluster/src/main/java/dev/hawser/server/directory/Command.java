@@ -7,7 +7,9 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Provenance.Phase;
 import dev.hawser.server.directory.ServerEntry.Standing;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A change to the directory, as group 0 logs it. Applying one twice does no more than applying it once. */
 public sealed interface Command extends Message {
@@ -45,24 +47,39 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Creates those of the shares that are missing. */
-    record CreateShares(List<String> names, boolean partOfRestore) implements Command {
+    /**
+     * Creates those of the shares that are missing. It does nothing if a share has been deleted that its sender had not heard of, since this
+     * may be a late copy of the very command that created that one.
+     *
+     * @param highestKnownId the highest id in the sender's copy
+     * @param restoredGenerations for each name, its generation in the backup that is being restored; or else empty
+     */
+    record CreateShares(List<String> names, int highestKnownId, List<Long> restoredGenerations) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
-            directory.provenance().admit(partOfRestore);
+            directory.provenance().admit(!restoredGenerations.isEmpty());
+            if (directory.shares().deleted().highest() > highestKnownId) {
+                return state;
+            }
+            Map<String, Long> restored = new HashMap<>();
+            for (int i = 0; i < Math.min(names.size(), restoredGenerations.size()); i++) {
+                restored.put(names.get(i), restoredGenerations.get(i));
+            }
+            long next = directory.nextGeneration();
             return state.with(directory.with(directory
                     .shares()
                     .create(
                             names,
-                            name -> directory.nextGeneration(),
+                            name -> restored.getOrDefault(name, next),
                             state.layout().groupCount(),
                             directory.placement())));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(3).writeStrings(names).writeBoolean(partOfRestore);
+            out.writeByte(3).writeStrings(names).writeVarint(highestKnownId);
+            out.writeList(restoredGenerations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
         }
     }
 
@@ -216,6 +233,11 @@ public sealed interface Command extends Message {
                 Refusal.unless(shares.deleted().contains(share), "no share has ever had the id %d", share);
                 return state;
             }
+            if (entry.isMoving()) {
+                throw new Refusal(
+                        Problem.Code.UNAVAILABLE,
+                        "'" + entry.name() + "' is moving, and can be deleted once that has ended");
+            }
             return state.with(state.directory().with(shares.with(entry.beingDeleted())));
         }
 
@@ -296,7 +318,9 @@ public sealed interface Command extends Message {
         return switch (kind) {
             case 1 -> new Adopt(DirectoryState.read(in));
             case 2 -> new Fence(in.readVarint());
-            case 3 -> new CreateShares(in.readList(ByteReader::readString), in.readBoolean());
+            case 3 ->
+                new CreateShares(
+                        in.readList(ByteReader::readString), in.readInt(), in.readList(ByteReader::readVarint));
             case 4 -> new Register(Member.read(in));
             case 5 -> new SetStanding(in.readInt(), in.readEnum(Standing.values()));
             case 6 -> new GrowTo(in.readInt());

@@ -24,6 +24,11 @@ public record Provenance(Phase phase, long backup, long startTime) {
      */
     public static final String RESTORING_PREFIX = "*restoring/";
 
+    /** Returns the name by which the process that restores asks for a share. A generation other than 0 follows a '*'. */
+    public static String restoringName(String name, long generation) {
+        return RESTORING_PREFIX + name + (generation == 0 ? "" : "*" + generation);
+    }
+
     /** Refuses a request that does not suit the phase. */
     public void admit(boolean partOfRestore) {
         if (partOfRestore) {

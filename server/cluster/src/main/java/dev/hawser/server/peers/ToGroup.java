@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
 import java.util.List;
 
@@ -236,6 +237,18 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /**
+     * Ends a share whose deletion the directory has logged. The answer is {@code ToServer.Dropped}, once nothing of it is left.
+     *
+     * @param earlier the shares whose deletions are finished, in whatever group
+     */
+    record Delete(int share, IdRanges earlier) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            earlier.write(out.writeByte(30).writeVarint(share));
+        }
+    }
+
     static ToGroup read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -276,6 +289,7 @@ public sealed interface ToGroup extends Message {
                         in.readInt(),
                         in.readBoolean());
             case 18 -> new Piece(in.readLong(), in.readVarint(), SharePiece.read(in));
+            case 30 -> new Delete(in.readInt(), IdRanges.read(in));
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

@@ -15,7 +15,7 @@ public sealed interface ToHub extends Message {
      * @param filter the number of the {@link FeedFilter} that chose the entries
      * @param closed for each share, nothing at or below its time will come in a later feed
      * @param entries pairs of a share (varint) and a {@code LogEntry}, in the order applied: they may lie above the
-     *     closed time, and out of time order
+     *     closed time, and out of time order. One without changes says that its share has been deleted
      * @param seals the shares that leave the group with this piece of the feed, after those entries
      */
     record Feed(
@@ -114,6 +114,14 @@ public sealed interface ToHub extends Message {
         }
     }
 
+    /** Answers {@code AskCopy} for a share that has been deleted. */
+    record NoCopy(int group, int share) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(20).writeVarint(group).writeVarint(share);
+        }
+    }
+
     static ToHub read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -136,6 +144,7 @@ public sealed interface ToHub extends Message {
             case 7 -> new FilterSet(in.readInt(), in.readLong());
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());
             case 9 -> new Elsewhere(in.readInt(), in.readLong(), in.readInt(), in.readInt());
+            case 20 -> new NoCopy(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

@@ -143,6 +143,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Answers {@code ToGroup.Delete}. */
+    record Dropped(int share) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(20).writeVarint(share);
+        }
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -167,6 +175,7 @@ public sealed interface ToServer extends Message {
             case 10 ->
                 new Forward(
                         new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
+            case 20 -> new Dropped(in.readInt());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

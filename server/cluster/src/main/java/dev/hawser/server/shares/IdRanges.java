@@ -38,6 +38,11 @@ public final class IdRanges {
                 .sum();
     }
 
+    /** Returns the highest id, or 0 if there is none. */
+    public int highest() {
+        return bounds.length == 0 ? 0 : bounds[bounds.length - 1] - 1;
+    }
+
     public int rangeCount() {
         return bounds.length / 2;
     }

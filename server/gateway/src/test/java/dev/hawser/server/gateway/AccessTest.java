@@ -70,6 +70,21 @@ class AccessTest {
     }
 
     @Test
+    void deletingTakesTheAdminRightOnTheShareAndLocatingTheReadRight() {
+        clerk.say(new ToGateway.Delete(2, scene.yard.id()));
+        assertThat(failure()).isEqualTo(Code.FORBIDDEN);
+        clerk.say(new ToGateway.Locate(3, "gate"));
+        assertThat(failure()).isEqualTo(Code.FORBIDDEN);
+
+        ScriptedProcess master = scene.processAs(token(9, new Grant(Right.ADMIN, "yard*")));
+        master.say(new ToGateway.Delete(1, scene.berth.id()), new ToGateway.Delete(2, scene.yard.id()));
+
+        assertThat(master.takeOne(ToProcess.Failed.class).problem().code()).isEqualTo(Code.FORBIDDEN);
+        assertThat(master.takeOne(ToProcess.Done.class).request()).isEqualTo(2);
+        assertThat(scene.catalog.deleted).containsExactly(scene.yard.id());
+    }
+
+    @Test
     void aCommitNeedsTheWriteRightOnEveryShareThatItWrites() {
         clerk.say(new Submit(scene.attempt(scene.newId(CLERK), scene.yard, scene.berth)));
         assertThat(refusal()).isEqualTo(Code.FORBIDDEN);

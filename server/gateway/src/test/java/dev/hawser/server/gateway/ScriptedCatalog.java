@@ -22,6 +22,7 @@ final class ScriptedCatalog implements Catalog {
     int groupsAtFence;
 
     long startTime;
+    final List<Integer> deleted = new ArrayList<>();
 
     ScriptedCatalog(int groupCount) {
         this.groupCount = groupCount;
@@ -95,6 +96,17 @@ final class ScriptedCatalog implements Catalog {
             }
         }
         findAll(names, this::share, answer.on(loop));
+    }
+
+    @Override
+    public void findLatest(String name, Loop loop, Answer<ShareEntry> answer) {
+        find(List.of(name), false, loop, answer.after(found -> answer.accept(found.get(0))));
+    }
+
+    @Override
+    public void delete(int id, Loop loop, Answer<Integer> answer) {
+        deleted.add(id);
+        answer.on(loop).accept(id);
     }
 
     @Override

@@ -60,6 +60,10 @@ public final class Admin {
                         answer.after(replies -> answer.accept(
                                 new StatusDigest(directory, replies, control.slowLeaders()::isSlow).status())));
             case "locate" -> answer.accept(groupsOfShares(directory, Objects.toString(order.prefix(), "")));
+            case "shares" ->
+                control.client()
+                        .refresh(answer.after(latest -> answer.accept(ShareListing.of(
+                                latest.shares(), Objects.toString(order.prefix(), ""), control.paths()))));
             case "drain" ->
                 submit(new Command.SetStanding(server, Standing.DRAINING), "server " + server + " is draining", answer);
             case "undrain" ->

@@ -35,10 +35,14 @@ public record Order(
         return new Order(0, group, 0, 0, 0, null, share);
     }
 
+    public static Order forPrefix(String prefix) {
+        return new Order(0, null, 0, 0, 0, prefix, null);
+    }
+
     public static Order forBackup(long backup, long time) {
         return new Order(0, null, 0, backup, time, null, null);
     }
 
-    /** The result of every command but {@code status} and {@code locate}. */
+    /** The result of every command but {@code status}, {@code shares} and {@code locate}. */
     public record Done(String message) {}
 }

@@ -74,6 +74,11 @@ final class RoundTimer implements StateMachine {
     }
 
     @Override
+    public long droppedBytes() {
+        return machine.droppedBytes();
+    }
+
+    @Override
     public Checkpoint checkpoint() {
         return machine.checkpoint();
     }

@@ -30,6 +30,7 @@ final class Checkpointer {
 
     private StoredCheckpoint newest;
     private long appliedBytesAtNewest;
+    private long droppedBytesAtNewest;
 
     /** The part of the thresholds that applies this time. It varies, so that replicas do not all write at once. */
     private double fraction;
@@ -171,7 +172,8 @@ final class Checkpointer {
         if (context.listenedMicros() < servingUntilMicros && !spoiled) {
             return logBytes() >= SERVING_LOG_FACTOR * thresholdBytes();
         }
-        return wanted || entries >= fraction * maxEntries || logBytes() >= fraction * thresholdBytes();
+        long freeableBytes = logBytes() + machine.droppedBytes() - droppedBytesAtNewest;
+        return wanted || entries >= fraction * maxEntries || freeableBytes >= fraction * thresholdBytes();
     }
 
     private void write() {
@@ -182,13 +184,14 @@ final class Checkpointer {
         }
         state = State.WRITING;
         long appliedBytes = player.appliedBytes();
+        long droppedBytes = machine.droppedBytes();
         files.write(
                 player.checkpointHeader(),
                 machine.checkpoint(),
-                stored -> context.step(() -> onDurable(stored, appliedBytes)));
+                stored -> context.step(() -> onDurable(stored, appliedBytes, droppedBytes)));
     }
 
-    private void onDurable(StoredCheckpoint checkpoint, long appliedBytes) {
+    private void onDurable(StoredCheckpoint checkpoint, long appliedBytes, long droppedBytes) {
         if (state == State.RETIRED) {
             return;
         }
@@ -197,6 +200,7 @@ final class Checkpointer {
         awaited = false;
         fraction = drawFraction();
         appliedBytesAtNewest = appliedBytes;
+        droppedBytesAtNewest = droppedBytes;
         adopt(checkpoint);
         log.trim(checkpoint.header(), thresholdBytes() / 2, context.settings.checkpointEntries() / 5);
     }

@@ -47,6 +47,7 @@ public final class StoreGroup {
     private @Nullable Timer tidying;
     private long commits;
     private long denials;
+    private long droppedBytesOfEarlierStates;
     private long countDataAtMicros = Long.MIN_VALUE;
 
     /** Makes a replica of a group that takes only ids born after the given time. */
@@ -183,6 +184,11 @@ public final class StoreGroup {
         }
 
         @Override
+        public long droppedBytes() {
+            return droppedBytesOfEarlierStates + state.droppedBytes();
+        }
+
+        @Override
         public Checkpoint checkpoint() {
             return new GroupCheckpoint(state, context.settings().chunkBytes());
         }
@@ -199,6 +205,7 @@ public final class StoreGroup {
                 @Override
                 public void install(long index) {
                     invariant(leader == null, "a leader is given a checkpoint");
+                    droppedBytesOfEarlierStates += state.droppedBytes();
                     state = restored;
                     tail.clear();
                     countData();

@@ -57,6 +57,14 @@ public final class SimulatedDisk {
         this.ailment = ailment;
     }
 
+    /** Returns the size of the files whose names end so. */
+    public long bytesIn(String ending) {
+        return names.entrySet().stream()
+                .filter(file -> file.getKey().endsWith(ending))
+                .mapToLong(file -> file.getValue().size())
+                .sum();
+    }
+
     public boolean isAiling() {
         return ailment != Ailment.NONE;
     }

@@ -6,6 +6,6 @@ public enum Right {
     READ,
     /** Create it, and write to it. */
     WRITE,
-    /** Granted on every share, it allows operators' commands and resolving the transactions of others. */
+    /** Delete it. Granted on every share, it also allows operators' commands and resolving the transactions of others. */
     ADMIN
 }

@@ -12,6 +12,7 @@ import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class FrameStream {
     private final ShareSet aside = new ShareSet();
 
     private final Joins joins;
+    private final DeletionNotices deletions;
     private final Hurry hurry;
     private final Cadence cadence;
     private final Probes probes = new Probes();
@@ -69,6 +71,7 @@ public final class FrameStream {
         this.counts = counts;
         this.view = view;
         this.joins = new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir);
+        this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
         this.maker = new FrameMaker(routes, counts, open, joins, hurry, cadence, probes, this::hurry);
@@ -222,6 +225,28 @@ public final class FrameStream {
         if (!watches && hurry.isOn()) {
             onBeat();
         }
+        tellOfDeletions();
+    }
+
+    /** A shortcut keeps a deleted share, as its frames speak for all the shares of its hello. */
+    private void tellOfDeletions() {
+        if (watches && !writer.isUnderWay()) {
+            drop(deletions.due(view));
+        }
+    }
+
+    /** Takes shares that the process has named, and those of them that the directory still has. */
+    public void tellOfDeleted(List<Integer> named, List<ShareEntry> found) {
+        var deleted = new TreeSet<>(named);
+        found.forEach(share -> deleted.remove(share.id()));
+        drop(List.copyOf(deleted));
+    }
+
+    private void drop(List<Integer> deleted) {
+        if (!deleted.isEmpty()) {
+            deleted.forEach(this::closeShare);
+            outlet.send(new ToProcess.Deleted(deleted));
+        }
     }
 
     /** Sends a frame that reaches the time as soon as there can be one. The time must be a server's. */
@@ -317,6 +342,7 @@ public final class FrameStream {
         counts.frames++;
         outlet.send(new FrameEnd(frame.view(), probeUnderWay));
         moveOn(Math.max(frame.view(), viewFromElsewhere));
+        tellOfDeletions();
     }
 
     private void moveOn(long newView) {

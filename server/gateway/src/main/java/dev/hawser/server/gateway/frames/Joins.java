@@ -42,6 +42,7 @@ final class Joins {
     private static final class Join {
         final int request;
         final List<Integer> ids;
+        final List<Long> generations;
         final ShareSet shares = new ShareSet();
         final Map<Integer, Long> viewsOfCopies = new HashMap<>();
         final long round;
@@ -52,6 +53,8 @@ final class Joins {
         Join(int request, List<OpenShare> wanted, long round, long askedAtMicros) {
             this.request = request;
             this.ids = wanted.stream().map(OpenShare::id).toList();
+            this.generations =
+                    wanted.stream().map(share -> share.entry().generation()).toList();
             this.round = round;
             this.askedAtMicros = askedAtMicros;
             wanted.forEach(shares::add);
@@ -110,7 +113,7 @@ final class Joins {
         if (needed == 0) {
             Arrays.stream(join.shares.shares()).forEach(open::add);
             join.ids.forEach(aside::remove);
-            outlet.send(new Opened(join.request, join.ids));
+            outlet.send(new Opened(join.request, join.ids, join.generations));
             outlet.send(join.shares.placement());
             join.shares.moved().forEach(outlet::send);
             return true;
@@ -158,6 +161,13 @@ final class Joins {
     }
 
     private @Nullable Problem whyHopeless(Join join) {
+        for (OpenShare share : join.shares.shares()) {
+            if (share.tap().isDeleted()) {
+                // The process asks again, and by then the directory may have a new share of that name.
+                return new Problem(
+                        Problem.Code.UNAVAILABLE, "the share '" + share.entry().name() + "' is being deleted");
+            }
+        }
         long waitedMicros = routes.loop().nowMicros() - join.askedAtMicros;
         if (waitedMicros < routes.silence().unreachableMicros()) {
             return null;

@@ -74,7 +74,7 @@ final class Copier {
         startMore();
     }
 
-    private void startMore() {
+    void startMore() {
         pulls.removeIf(pull -> pull.share.isDiscarded());
         while (pulls.size() < AT_ONCE && !waiting.isEmpty()) {
             HeldShare share = waiting.remove();

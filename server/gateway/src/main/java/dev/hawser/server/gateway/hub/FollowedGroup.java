@@ -49,6 +49,9 @@ final class FollowedGroup {
 
         /** Hears that a share which has moved has a window again. */
         void onResumed(ShareTap tap);
+
+        /** Hears that a tap has been marked as deleted. */
+        void onDeleted();
     }
 
     private final Silence silence;
@@ -214,7 +217,9 @@ final class FollowedGroup {
             FedEntry entry = FedEntry.read(feed.index(), feed.entries(), in);
             invariant(
                     entry.time() > closed.ofShare(id), "an entry at %s is fed after its time has closed", entry.time());
-            if (share != null) {
+            if (share != null && entry.entry().isEnd()) {
+                markDeleted(share.tap(), entry.time());
+            } else if (share != null) {
                 if (!share.hasUnclosed()) {
                     unclosed.add(share);
                 }
@@ -269,6 +274,28 @@ final class FollowedGroup {
         } else if (share != null) {
             load(share.tap());
         }
+    }
+
+    void take(ToHub.NoCopy none) {
+        HeldShare share = shares.get(none.share());
+        if (share != null && !share.isLive()) {
+            giveUpDeleted(share.tap());
+        }
+    }
+
+    /** Ends a deleted share whose last entries will not come. It is dropped once the sessions have let go of it. */
+    void giveUpDeleted(ShareTap tap) {
+        HeldShare share = shares.get(tap.share());
+        if (share != null) {
+            share.discard();
+            copier.startMore();
+        }
+        markDeleted(tap, 0);
+    }
+
+    private void markDeleted(ShareTap tap, long time) {
+        tap.markDeleted(time);
+        owner.onDeleted();
     }
 
     private void close(ClosedTimes times) {
@@ -333,7 +360,7 @@ final class FollowedGroup {
     private void sweep(HeldShare share, int limitBytes) {
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = silence.microsOf(SWEEP_TICKS) * share.idleSweeps;
-        if (idleMicros > settings.idleShareMicros() && dropIfUnheld(share)) {
+        if ((idleMicros > settings.idleShareMicros() || share.tap().isDeleted()) && dropIfUnheld(share)) {
             return;
         }
         if (share.isLive()) {

@@ -51,6 +51,7 @@ public final class Hub {
     private final Map<Integer, FollowedGroup> groups = new TreeMap<>();
     private final List<IntConsumer> moveListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong round = new AtomicLong();
+    private final AtomicLong deletionCount = new AtomicLong();
     private long firstRound;
     private long ticks;
     private volatile long loggedTime;
@@ -125,6 +126,11 @@ public final class Hub {
         }
     }
 
+    /** Returns a number that rises after each tap that is marked as deleted, so that sessions need not keep looking at theirs. */
+    public long deletionCount() {
+        return deletionCount.get();
+    }
+
     /** Returns a time that some group has logged lately. */
     public long loggedTime() {
         return loggedTime;
@@ -172,6 +178,8 @@ public final class Hub {
             group(missed.group()).take(missed);
         } else if (message instanceof ToHub.Elsewhere elsewhere) {
             group(elsewhere.group()).take(elsewhere);
+        } else if (message instanceof ToHub.NoCopy none) {
+            group(none.group()).take(none);
         } else if (message instanceof Latest latest && hasBegun(latest.round())) {
             clock.witness(latest.time());
             progress(latest.group()).answered(latest.round(), latest.time());
@@ -235,11 +243,13 @@ public final class Hub {
         paths.sendToLeader(courier, group.progress().group(), new AskLatest(round.incrementAndGet()));
     }
 
-    /** A group that cannot be heard cannot tell of its seals, but the directory knows of the moves that have ended. */
+    /** A group that cannot be heard cannot tell of its seals, but the directory knows of the moves and deletions that have ended. */
     private void giveUpMovedShares(FollowedGroup group) {
         for (ShareTap tap : group.taps()) {
             ShareEntry share = catalog.share(tap.share());
-            if (share != null
+            if (share == null && !tap.isDeleted()) {
+                group.giveUpDeleted(tap);
+            } else if (share != null
                     && share.moves() > tap.move()
                     && share.group() != group.progress().group()) {
                 group.giveUp(tap, share.moves(), share.group());
@@ -275,6 +285,11 @@ public final class Hub {
             target.hold(successor, whole);
             askLatest(target);
             moveListeners.forEach(listener -> listener.accept(tap.share()));
+        }
+
+        @Override
+        public void onDeleted() {
+            deletionCount.incrementAndGet();
         }
 
         @Override

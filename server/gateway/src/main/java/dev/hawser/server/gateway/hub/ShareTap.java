@@ -27,6 +27,7 @@ public final class ShareTap {
     private volatile @Nullable GroupProgress source;
 
     private volatile @Nullable ShareWindow window;
+    private volatile long deletedAt = GroupProgress.UNKNOWN;
 
     ShareTap(int share, GroupProgress progress, int move) {
         this(share, progress, move, 0, new AtomicInteger());
@@ -96,6 +97,20 @@ public final class ShareTap {
      */
     public @Nullable ShareWindow window() {
         return window;
+    }
+
+    /** Tells whether the share has been deleted. It says so before the closed time passes the deletion. */
+    public boolean isDeleted() {
+        return deletedAt != GroupProgress.UNKNOWN;
+    }
+
+    /** Returns a time after all the entries that the hub has of a deleted share. */
+    public long deletedAt() {
+        return deletedAt;
+    }
+
+    void markDeleted(long time) {
+        deletedAt = time;
     }
 
     /** Undoes one {@link Hub#hold}. */

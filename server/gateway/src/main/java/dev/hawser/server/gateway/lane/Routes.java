@@ -81,6 +81,12 @@ public final class Routes {
         }
     }
 
+    /** Returns the server that was last heard to lead the group, or 0. */
+    public int leaderOf(int group) {
+        Paths.Leader leader = paths.leaderOf(group);
+        return leader == null ? 0 : leader.server();
+    }
+
     /** Tells whether a message to the group would probably go unanswered just now. */
     public boolean seemsLeaderless(int group) {
         return paths.group(group).seemsLeaderless();

@@ -91,7 +91,9 @@ public final class Capture {
         Map<Integer, Source> added = new LinkedHashMap<>();
         for (OpenShare share : joining) {
             ShareWindow window = share.tap().window();
-            if (window == null) {
+            // The share was found by name in a copy of the directory that may be old, so only its group can say that it
+            // is still there.
+            if (window == null || share.tap().isDeleted()) {
                 return GroupProgress.UNKNOWN;
             }
             long oldView = viewsOfCopies.getOrDefault(share.id(), NO_COPY);

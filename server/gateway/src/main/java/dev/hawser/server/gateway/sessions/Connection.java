@@ -163,6 +163,7 @@ final class Connection implements Link.Listener {
         outlet.send(new Welcome(
                 catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
         session = new Session(services, outlet, address, identity, hello, shares, this::dismiss);
+        session.frames().tellOfDeleted(hello.shares(), shares);
     }
 
     private <T> Answer<T> whileOpen(Consumer<T> nextStep) {

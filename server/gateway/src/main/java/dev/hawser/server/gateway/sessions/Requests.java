@@ -19,6 +19,8 @@ import dev.hawser.server.gateway.frames.FrameStream;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class Requests {
 
     private final Services services;
     private final Caller caller;
+    private final String address;
     private final FrameStream frames;
     private final Origins.OfSession origins;
     private final Referrals.OfSession referrals;
@@ -45,6 +48,7 @@ final class Requests {
     Requests(
             Services services,
             Caller caller,
+            String address,
             FrameStream frames,
             Origins.OfSession origins,
             Referrals.OfSession referrals,
@@ -53,6 +57,7 @@ final class Requests {
         this.maxOpenShares = maxOpenShares;
         this.services = services;
         this.caller = caller;
+        this.address = address;
         this.frames = frames;
         this.origins = origins;
         this.account = services.requests().newAccount(caller.identity());
@@ -61,16 +66,19 @@ final class Requests {
 
     void take(ToGateway message, int bytes) {
         if (message instanceof Open open) {
-            open(open, List.of(), bytes);
+            open(open, bytes);
         } else if (message instanceof ToGateway.Reopen reopen) {
-            ByteReader.require(reopen.views().size() == reopen.names().size(), "a share that is reopened has no view");
-            open(new Open(reopen.request(), reopen.names(), false), reopen.views(), bytes);
+            reopen(reopen, bytes);
         } else if (message instanceof Resolve resolve) {
             resolve(resolve, bytes);
         } else if (message instanceof ToGateway.Adopt adopt) {
             adopt(adopt, bytes);
         } else if (message instanceof ListShares list) {
             list(list, bytes + LARGE_REPLY_BYTES);
+        } else if (message instanceof ToGateway.Locate locate) {
+            locate(locate, bytes);
+        } else if (message instanceof ToGateway.Delete delete) {
+            delete(delete, bytes);
         } else if (message instanceof Admin admin) {
             admin(admin, bytes + LARGE_REPLY_BYTES);
         } else {
@@ -78,8 +86,7 @@ final class Requests {
         }
     }
 
-    /** Takes the views of the copies that the process has of the shares, or none if it has no copies. */
-    private void open(Open open, List<Long> views, int bytes) {
+    private void open(Open open, int bytes) {
         List<String> names = open.names();
         if (names.isEmpty() || names.size() > MAX_SHARES) {
             fail(open.request(), new Problem(Code.INVALID, "an open names from 1 to " + MAX_SHARES + " shares"));
@@ -88,7 +95,7 @@ final class Requests {
         if (admit(open.request(), bytes, Rights.lacking(caller.identity(), Right.READ, names))) {
             // An open that is held back keeps its room in the budget.
             Answer<List<ShareEntry>> joining =
-                    answer(open.request(), bytes, shares -> join(open.request(), shares, views));
+                    answer(open.request(), bytes, shares -> join(open.request(), shares, List.of()));
             Answer<List<ShareEntry>> found =
                     Answer.of(shares -> referrals.admit(shares, () -> joining.accept(shares)), joining::fail);
             if (open.create()) {
@@ -99,23 +106,49 @@ final class Requests {
         }
     }
 
-    /** The shares that the identity may not create must exist already, and a share never ceases to. */
+    private void reopen(ToGateway.Reopen reopen, int bytes) {
+        List<Integer> ids = reopen.shares();
+        ByteReader.require(reopen.views().size() == ids.size(), "a share that is reopened has no view");
+        Problem tooMany = ids.size() > MAX_SHARES
+                ? new Problem(Code.INVALID, "an open names at most " + MAX_SHARES + " shares")
+                : null;
+        if (admit(reopen.request(), bytes, tooMany)) {
+            services.catalog().findByIds(ids, loop, answer(reopen.request(), bytes, shares -> {
+                Map<Integer, Long> views = new TreeMap<>();
+                for (int i = 0; i < ids.size(); i++) {
+                    views.put(ids.get(i), reopen.views().get(i));
+                }
+                frames.tellOfDeleted(ids, shares);
+                join(
+                        reopen.request(),
+                        shares,
+                        shares.stream().map(share -> views.get(share.id())).toList());
+            }));
+        }
+    }
+
+    /** The shares that the identity may not create must exist already. They are never in a request to create, as one may be deleted meanwhile. */
     private void findOrCreate(List<String> names, Answer<List<ShareEntry>> found) {
         List<String> uncreatable = names.stream()
                 .filter(name -> !caller.identity().may(Right.WRITE, name))
                 .toList();
-        Runnable create = () -> services.catalog().find(names, true, loop, found);
         if (uncreatable.isEmpty()) {
-            create.run();
+            services.catalog().find(names, true, loop, found);
             return;
         }
+        List<String> creatable = names.stream()
+                .filter(name -> caller.identity().may(Right.WRITE, name))
+                .toList();
         Consumer<Problem> onProblem = problem -> found.fail(
                 problem.code() == Code.NO_SUCH_SHARE
                         ? new Problem(Code.FORBIDDEN, "creating a share takes the write right on it: " + problem.text())
                         : problem);
+        Runnable findAll = () -> services.catalog().find(names, false, loop, Answer.of(found::accept, onProblem));
+        Runnable create = () -> services.catalog().find(creatable, true, loop, found.after(created -> findAll.run()));
         services.catalog().find(uncreatable, false, loop, Answer.of(existing -> create.run(), onProblem));
     }
 
+    /** Takes the views of the copies that the process has of the shares, or none if it has no copies. */
     private void join(int request, List<ShareEntry> shares, List<Long> views) {
         // The token may have been renewed while the directory was asked.
         Problem problem = Rights.lacking(caller.identity(), Right.READ, Rights.names(shares));
@@ -176,6 +209,47 @@ final class Requests {
                 caller.send(new ToProcess.ShareNames(list.request(), readable));
             }));
         }
+    }
+
+    private void locate(ToGateway.Locate locate, int bytes) {
+        if (admit(locate.request(), bytes, Rights.lacking(caller.identity(), Right.READ, List.of(locate.name())))) {
+            services.catalog().findLatest(locate.name(), loop, answer(locate.request(), bytes, share -> {
+                int leader = services.routes().leaderOf(share.group());
+                caller.send(new ToProcess.Located(locate.request(), share.id(), share.group(), leader));
+            }));
+        }
+    }
+
+    private void delete(ToGateway.Delete delete, int bytes) {
+        if (!admit(delete.request(), bytes, null)) {
+            return;
+        }
+        Answer<Integer> done = answer(delete.request(), bytes, id -> {
+            Runnable reply = () -> caller.send(new ToProcess.Done(delete.request()));
+            if (frames.share(id) == null) {
+                reply.run();
+            } else {
+                // The process drops its copy at the answer, and should have had the share's last commits by then.
+                frames.afterFrame(services.routes().clock().now(), reply);
+            }
+        });
+        services.catalog().findByIds(List.of(delete.share()), loop, done.after(found -> {
+            Problem forbidden = Rights.lacking(caller.identity(), Right.ADMIN, Rights.names(found));
+            if (forbidden != null) {
+                done.fail(forbidden);
+            } else if (found.isEmpty()) {
+                frames.tellOfDeleted(List.of(delete.share()), found);
+                done.accept(delete.share());
+            } else {
+                services.accessLog()
+                        .onAdminCommand(
+                                caller.identity(),
+                                address,
+                                "delete",
+                                found.get(0).name());
+                services.catalog().delete(delete.share(), loop, done);
+            }
+        }));
     }
 
     private void admin(Admin admin, int bytes) {

@@ -76,7 +76,13 @@ final class Session implements Caller {
         this.operators = hello.operator();
         this.referrals = services.referrals().newSession(!shortcut && !operators, frames, this::send);
         this.requests = new Requests(
-                services, this, frames, origins, referrals, operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
+                services,
+                this,
+                address,
+                frames,
+                origins,
+                referrals,
+                operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
     }
 
     /** Takes a message that came in so many bytes. */

@@ -59,7 +59,10 @@ public final class Copies {
         int group = context.group();
         Moves.Place place = state.moves().placeOf(ask.share());
         boolean arriving = place.stage() == Moves.Stage.ARRIVING;
-        if (place.move() > ask.move()) {
+        if (state.hasEnded(ask.share())) {
+            // An empty copy would pass for the share, and views would have only the other halves of its commits.
+            context.sendToHub(server, new ToHub.NoCopy(group, ask.share()));
+        } else if (place.move() > ask.move()) {
             int holder = place.stage() == Moves.Stage.HERE ? group : place.otherGroup();
             context.sendToHub(
                     server, new ToHub.Elsewhere(group, ask.copy(), place.move() - (arriving ? 1 : 0), holder));

@@ -61,6 +61,7 @@ public final class Leader {
     private final MoveOrders moveOrders;
     private final LatestTimes latestTimes;
     private final Forgetting forgetting;
+    private final Deleter deleter;
     private final List<Runnable> onStop = new ArrayList<>();
     private final Set<FenceRequest> fencing = new HashSet<>();
     private long forgotAtMicros;
@@ -92,6 +93,7 @@ public final class Leader {
         feeds = new Feeds(context, state, tail, batcher::pledge);
 
         latestTimes = new LatestTimes(context, state);
+        deleter = new Deleter(context, state, batcher);
         forgetting = new Forgetting(context, state, replica);
     }
 
@@ -159,6 +161,8 @@ public final class Leader {
             departures.onAsk(server, ask);
         } else if (message instanceof ToGroup.Piece piece) {
             arrivals.onPiece(piece);
+        } else if (message instanceof ToGroup.Delete delete) {
+            deleter.onDelete(server, delete);
         } else if (message instanceof ToGroup.Aged aged) {
             forgetting.onAged(server, aged);
         }
@@ -166,6 +170,7 @@ public final class Leader {
 
     /** See {@link MoveOrders#pursue}. */
     public List<ShareEntry> pursueMoves(Shares shares) {
+        deleter.forgetMovesOf(shares.deleted());
         return moveOrders.pursue(shares);
     }
 

@@ -55,7 +55,7 @@ final class MoveOrders {
             ShareEntry share = shares.get(id);
             int move = moves.placeOf(id).move();
             // A share that this copy merely lacks may still be needed by its target.
-            if (share != null ? share.moves() >= move : shares.deleted().contains(id)) {
+            if (share != null && share.moves() >= move) {
                 batcher.log(new Command.FreeShare(id, move), Haste.LINGER, Batcher.Callback.NONE);
             }
         }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
 import java.util.List;
 
@@ -163,6 +164,18 @@ public sealed interface Command {
         }
     }
 
+    /**
+     * Lets no further attempt on a share pass, and drops the share unless a prepared attempt still writes it.
+     *
+     * @param earlier other deleted shares. They fill the gaps between this group's own, so that all take the room of a few ranges
+     */
+    record Delete(int share, IdRanges earlier) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            earlier.write(out.writeByte(20).writeVarint(share));
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -183,6 +196,7 @@ public sealed interface Command {
             case 14 -> new KeepShare(in.readInt(), in.readInt());
             case 15 -> new FreeShare(in.readInt(), in.readInt());
             case 16 -> new PlaceShare(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
+            case 20 -> new Delete(in.readInt(), IdRanges.read(in));
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

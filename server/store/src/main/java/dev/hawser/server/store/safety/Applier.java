@@ -13,10 +13,12 @@ import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.EntryWriter;
@@ -53,6 +55,9 @@ import org.jspecify.annotations.Nullable;
  * <em>doubt</em> into them at the attempt's earliest time, which names the keys that it writes and makes them unreadable. The shares
  * then close past it, and the decision enters later at a new time. A client publishes no view in which a commit has arrived in one
  * share and is still a doubt in another.
+ *
+ * <p><b>Deleting</b> a share denies all later attempts on it. One that is already prepared has this group's yes, so it is finished like
+ * any other, and the share is dropped only after that. Its log therefore holds its part of every commit that has ever touched it.
  */
 public final class Applier {
 
@@ -66,6 +71,7 @@ public final class Applier {
     private final ClosedTimes closedBefore;
     private final ByteWriter feed;
     private final List<Seal> seals = new ArrayList<>(0);
+    private final List<Integer> deletedNow = new ArrayList<>(0);
 
     private Applier(GroupState state, Batch batch) {
         this.state = state;
@@ -90,6 +96,7 @@ public final class Applier {
         state.last = Math.max(state.last, batch.stamp());
         List<@Nullable Vote> votes = new ArrayList<>(batch.commands().size());
         batch.commands().forEach(command -> votes.add(applier.apply(command)));
+        applier.deletedNow.forEach(applier::dropIfEnded);
         state.closed = null;
         var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray(), applier.seals);
         long lowestBefore = applier.closedBefore.lowest();
@@ -119,6 +126,9 @@ public final class Applier {
             state.ledger.recordFence(fence.id());
         } else if (command instanceof Command.Adopt adopt) {
             state.ledger.recordAdoption(adopt.id(), adopt.adopter());
+        } else if (command instanceof Command.Delete delete) {
+            state.deleted = state.deleted.plus(delete.earlier()).plus(IdRanges.of(delete.share()));
+            deletedNow.add(delete.share());
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
             state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));
@@ -173,6 +183,16 @@ public final class Applier {
         var prepared = new Prepared(command.groups(), attempt, proposal);
         state.undecided.add(prepared);
         return prepared.vote();
+    }
+
+    /** It comes last in the batch, so a leader that then finds the share ended knows that it has been dropped. */
+    private void dropIfEnded(int share) {
+        if (state.hasEnded(share)) {
+            state.droppedBytes += state.share(share).heldBytes();
+            state.shares.remove(share);
+            state.moves.forget(share);
+            LogEntry.endAt(++state.last).write(feed.writeVarint(share));
+        }
     }
 
     private Vote deny(AttemptId attempt, Denial denial) {

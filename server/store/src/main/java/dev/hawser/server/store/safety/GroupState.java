@@ -8,6 +8,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.stream.Stream;
@@ -31,6 +32,10 @@ public final class GroupState {
     long index;
     long last;
     int highestPartner;
+    IdRanges deleted = IdRanges.NONE;
+
+    /** No part of the state: how much this replica has freed by dropping shares. */
+    long droppedBytes;
 
     /** Worked out once after each batch, as that looks at every undecided attempt. */
     @Nullable
@@ -86,6 +91,20 @@ public final class GroupState {
     public ShareObjects share(int id) {
         ShareObjects share = shares.get(id);
         return share == null ? neverWritten : share;
+    }
+
+    /** Returns the shares on which no attempt may pass any more. */
+    public IdRanges deleted() {
+        return deleted;
+    }
+
+    /** Tells whether a share has been deleted, and no commit is still on its way into it. That is final. */
+    public boolean hasEnded(int share) {
+        return deleted.contains(share) && !undecided.hasWriterOf(share);
+    }
+
+    public long droppedBytes() {
+        return droppedBytes;
     }
 
     ShareObjects shareToWrite(int id) {

@@ -9,6 +9,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.server.peers.Seal;
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.SharePiece;
@@ -98,6 +99,14 @@ public final class Moves {
         return shares;
     }
 
+    /** Returns those of some shares of which the group has a note. */
+    public List<Integer> notedAmong(IdRanges ids) {
+        List<Integer> noted = new ArrayList<>();
+        places.forEach((share, place) -> noted.add(share));
+        noted.removeIf(share -> !ids.contains(share));
+        return noted;
+    }
+
     /** Tells whether the attempt reads or writes a share that is at the stage. It must be a stage that only a move leads to. */
     public boolean touchesAny(Attempt attempt, Stage stage) {
         return !places.isEmpty() && touches(attempt, share -> placeOf(share).stage == stage);
@@ -127,7 +136,7 @@ public final class Moves {
     /** Tells whether the group serves the share, and this is the next of its moves. */
     public boolean mayLeave(int share, int move) {
         Place place = placeOf(share);
-        return place.stage == Stage.HERE && place.move == move - 1;
+        return place.stage == Stage.HERE && place.move == move - 1 && !state.deleted.contains(share);
     }
 
     /**
@@ -157,7 +166,9 @@ public final class Moves {
     void take(SharePiece piece) {
         int share = piece.share();
         Place place = placeOf(share);
-        if (place.move > piece.move() || (place.move == piece.move() && place.stage != Stage.ARRIVING)) {
+        if (state.deleted.contains(share)
+                || place.move > piece.move()
+                || (place.move == piece.move() && place.stage != Stage.ARRIVING)) {
             return;
         }
         invariant(state.shares.get(share) == null, "share %s arrives in a group that serves it", share);
@@ -212,6 +223,9 @@ public final class Moves {
      * from a log, so that can be so only in a deposed leader, or after an operator has accepted the loss of data.
      */
     public boolean lacks(int share, int move, boolean here) {
+        if (state.deleted.contains(share)) {
+            return false;
+        }
         Place place = placeOf(share);
         return here
                 ? place.move < move || (place.move == move && place.stage == Stage.ARRIVING)
@@ -240,5 +254,11 @@ public final class Moves {
         if (place.move == move && inTransit.remove(share) != null) {
             places.put(share, new Place(Stage.GONE, move, place.otherGroup, 0, 0));
         }
+    }
+
+    /** A deleted share needs no note, as nothing of it is served, sealed or taken in again. */
+    void forget(int share) {
+        places.remove(share);
+        inTransit.remove(share);
     }
 }

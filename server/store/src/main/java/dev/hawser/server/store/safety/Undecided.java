@@ -50,6 +50,12 @@ public final class Undecided {
         return attempts.keySet().stream().anyMatch(attempt -> attempt.id().equals(id));
     }
 
+    boolean hasWriterOf(int share) {
+        return attempts.values().stream()
+                .flatMap(prepared -> prepared.attempt().parts().stream())
+                .anyMatch(part -> part.share() == share && !part.writes().isEmpty());
+    }
+
     /** Returns the lowest proposal of the attempts that hold views back, or the highest of all times. */
     public long lowestHoldingProposal() {
         long lowest = Long.MAX_VALUE;

@@ -57,6 +57,11 @@ public final class Validator {
         if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + BIRTH_SLACK_MICROS) {
             return new Obstacle(Denial.of(Denial.Reason.IMPOSSIBLE_TIME), false);
         }
+        for (Part part : attempt.parts()) {
+            if (state.deleted.contains(part.share())) {
+                return Obstacle.lasting(Denial.Reason.SHARE_DELETED, part.share(), Key.EMPTY);
+            }
+        }
         Obstacle obstacle = staleRead(attempt);
         if (obstacle == null) {
             obstacle = mark(attempt);

@@ -1,0 +1,8 @@
+package dev.hawser;
+
+/**
+ * Where a share was when the cluster was asked. A transaction is quickest if all its shares are in one group.
+ *
+ * @param leader the id of the server that was last heard to lead the group, or 0 if none has been
+ */
+public record ShareLocation(int group, int leader) {}

@@ -1,0 +1,91 @@
+import { describe, expect, test, vi } from 'vitest';
+import { follow, NoSuchShareError, type Ref, ShareDeletedError } from '../src/index.js';
+import { useCluster } from './support/cluster.js';
+import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+
+const [YARD, SHIP, NEXT_SHIP] = [1, 2, 3];
+
+describe('on a real cluster', () => {
+  const cluster = useCluster('plain');
+
+  test('subscribers are told, and old handles and references never reach the next share of the name', async () => {
+    const [planner, operator] = [await cluster.connect(), await cluster.connect()];
+    const [call, quay] = await planner.create(['call', 'quay']);
+    const [boxes, notes] = [call!.map<string>('boxes'), quay!.map<Ref<string>>('notes')];
+    await planner.transact((tx) => (boxes.put(tx, 'box', 'old'), notes.put(tx, 'old', boxes.ref('box'))));
+    const before = planner.snapshot();
+    const deleted: string[] = [];
+    planner.watch((_, changes) => deleted.push(...changes.deletedShares!));
+    expect(await operator.locate('call')).toEqual({ group: expect.any(Number), leader: 1 });
+
+    expect(await operator.delete('call')).toBe(true);
+
+    await expect(planner.transact((tx) => boxes.put(tx, 'box', 'late'))).rejects.toThrow(ShareDeletedError);
+    await expect.poll(() => deleted).toEqual(['call']);
+    expect(call!.isDeleted).toBe(true);
+    expect(boxes.get(before, 'box')).toBe('old');
+    await expect(planner.open('call')).rejects.toThrow(NoSuchShareError);
+    expect(await operator.delete('call')).toBe(false);
+
+    const next = (await planner.create('call')).map<string>('boxes');
+    call!.close();
+    await planner.transact((tx) => (next.put(tx, 'box', 'new'), notes.put(tx, 'new', next.ref('box'))));
+    const now = planner.snapshot();
+    expect(follow(now, notes.get(now, 'new')!)).toBe('new');
+    expect(() => follow(now, notes.get(now, 'old')!)).toThrow(ShareDeletedError);
+    expect(() => boxes.get(now, 'box')).toThrow(/'call' has been deleted/);
+  });
+});
+
+test('a watcher gets the last commit before the news, though both came in one packet', async () => {
+  const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
+  const heard: string[] = [];
+  hawser.watch((_, changes) => heard.push(...ship.changedKeys(changes), ...changes.deletedShares!));
+
+  await gateway.entry(SHIP, 150, putSlot('last', 'box'));
+  await gateway.endFrameAndDelete(200, SHIP);
+  await gateway.entry(YARD, 250, putSlot('a', 'box'));
+  await gateway.endFrame(300);
+
+  expect(heard).toEqual(['last', 'ship']);
+  expect(hawser.snapshot()).toMatchObject({ time: 300, shares: ['yard'] });
+  expect(yard.get(hawser.snapshot(), 'a')).toBe('box');
+});
+
+test('a share that is deleted while it is being asked back leaves, and its successor starts empty', async () => {
+  const { gateway, hawser, shares, ship } = await ScriptedGateway.start();
+  await gateway.entry(SHIP, 150, putSlot('a', 'box'));
+  await gateway.endFrame(200);
+  for (let i = 0; i < 7; i++) {
+    await vi.advanceTimersByTimeAsync(200);
+    await gateway.pulse(...(i === 6 ? [SHIP] : []));
+  }
+  await gateway.endFrame(300);
+  expect(hawser.snapshot().unavailableShares).toEqual(['ship']);
+  await gateway.pulse();
+
+  await gateway.deleted(SHIP);
+  const opening = hawser.open('ship');
+  await gateway.refuseRequest(2);
+  await gateway.opened(3, NEXT_SHIP, 1);
+  await gateway.endFrame(400);
+
+  expect(shares[1]!.isDeleted).toBe(true);
+  expect((await opening).map('slots').size(hawser.snapshot())).toBe(0);
+  expect(hawser.snapshot().unavailableShares).toEqual([]);
+  expect(() => ship.get(hawser.snapshot(), 'a')).toThrow(ShareDeletedError);
+});
+
+test('an attempt that an earlier session may have committed is unknown, and is not said to have met the deletion', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  let id = '';
+  const outcome = hawser.tryTransact((tx) => ((id = tx.id), ship.put(tx, 'a', 'box')));
+  await vi.advanceTimersByTimeAsync(0);
+  gateway.breakLink();
+  await gateway.welcome();
+
+  await gateway.deleted(SHIP);
+  await gateway.refuse(id);
+
+  expect(await outcome).toEqual({ status: 'unknown', id });
+});
