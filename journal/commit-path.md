@@ -10,7 +10,7 @@ fsync take 5. Probes showed that packets cost more than bytes on these machines,
 1. **Light gateways.** Keep the path, and make gateways so cheap that there can be many. Each holds only its processes' shares ([gateway-affinity](gateway-affinity.md)) and is fed only those
    ([filtered-feeds](filtered-feeds.md)).
 2. **Straight to the leaders.** A process keeps a session with each server that leads one of its shares, and sends an attempt to the leader of its first share. That saves two hops of six, and no commit
-   meets a frame. [direct.patch](commit-path/direct.patch) applies to commit `7c5747ea`. It was built to be measured, and does not survive faults.
+   meets a frame. [direct.patch](commit-path/direct.patch) applies to commit `583856c9`. It was built to be measured, and does not survive faults.
 
 Servers that carry nothing but commits were not built. They would save no hop, and would take cores from the same 96.
 
