@@ -27,6 +27,7 @@ To search harder, we also ran with both chances in `Turmoil` set to 1.
 | 1 of 600 seeds | A large factor for the headroom put a commit 5 s ahead of every clock. Each leader judged the others' proposals by its own factor, so they had to agree on it, and nothing said so | The cap on the headroom is a constant, and the factor works below it |
 | 2 of 3,000 seeds | A process that was tuned to look for another gateway at once failed, as it drew its wait from an empty range | It waits at least a tick |
 | 1 of 3,000 seeds, with both chances at 1 | **A stale read-only transaction committed**, against promise 2 | See below |
+| 1 of 6,000 more | A restarted gateway that had not yet heard the time rejected an honest id as another cluster's. With the shipped tick, that takes 5 s without news of the time | It asks the directory first, and an id that is less than a minute ahead is asked about again |
 
 The third was no fault of a tunable, but of moving shares, which had been written that same day. A gateway sent a read-only attempt to the groups where it believed the shares to be, since such an attempt leaves no record.
 Its first copy went to groups 4 and 5. The gateway restarted, did not yet know of the latest move, and sent the whole second copy to group 4, which took it for a repeat. Group 4's yes to the first copy then passed for a yes to both shares.

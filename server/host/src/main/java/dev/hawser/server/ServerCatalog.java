@@ -186,8 +186,15 @@ final class ServerCatalog implements Catalog {
                             control.paths().silence().tickMicros() * 5 / 2,
                             () -> fenceOnceBorn(id, deadlineMicros, answer));
         } else {
-            answer.fail(new Problem(
-                    Problem.Code.INVALID, "the id was born in this cluster's future; is it from another cluster?"));
+            // The answer of the directory's leader brings the time, and without one this server cannot judge.
+            control.client().fence(0, answer.after(directory -> answer.fail(whyNotBorn(id))));
         }
+    }
+
+    private Problem whyNotBorn(TxId id) {
+        return id.birth() - clock.now() > TxId.BIRTH_SLACK_MICROS
+                ? new Problem(
+                        Problem.Code.INVALID, "the id was born in this cluster's future; is it from another cluster?")
+                : new Problem(Problem.Code.UNAVAILABLE, "the gateway's time has not yet reached the birth of the id");
     }
 }

@@ -2,7 +2,6 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.TransactionId;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.runtime.Micros;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,7 +16,6 @@ import java.util.random.RandomGenerator;
 public final class TransactionIds {
     private static final int MAX_UNUSED = 250_000;
     private static final int MAX_REMEMBERED = 10_000;
-    private static final long FAR_AHEAD_MICROS = Micros.ofSeconds(60);
 
     private final Set<Long> ownOrigins = new LinkedHashSet<>();
     private final Set<TxId> unused = new LinkedHashSet<>();
@@ -49,7 +47,7 @@ public final class TransactionIds {
 
     /** Tells whether the id claims a birth long after any time heard of, as a mistyped one may. */
     public boolean liesFarAhead(TxId id) {
-        return id.birth() - loggedTime > FAR_AHEAD_MICROS;
+        return id.birth() - loggedTime > TxId.BIRTH_SLACK_MICROS;
     }
 
     public static TxId toKernel(TransactionId id) {

@@ -15,6 +15,9 @@ public record TxId(int owner, long origin, long birth) implements Comparable<TxI
     /** The length of {@link #sortable}. */
     public static final int SORTABLE_BYTES = 20;
 
+    /** Births come from logged times, so an honest one is ahead of a group's time only by what separates two groups. */
+    public static final long BIRTH_SLACK_MICROS = 60_000_000;
+
     public void write(ByteWriter out) {
         out.writeVarint(owner).writeLong(origin).writeVarint(birth);
     }

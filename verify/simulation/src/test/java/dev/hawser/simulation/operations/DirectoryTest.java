@@ -171,6 +171,32 @@ class DirectoryTest {
     }
 
     @Test
+    void aRestartedServerThatHasNotHeardTheTimeTakesNoHonestIdForAForeignOne() {
+        var site = Site.ofThree();
+        site.crash(3);
+        site.runFor(100);
+        long honestBirth = site.timeline.nowMicros() - Micros.ofSeconds(1);
+        Runnable mend = site.isolate(3);
+        site.start(3);
+
+        assertThatThrownBy(() -> site.fence(3, honestBirth)).hasMessageContaining("UNAVAILABLE");
+
+        mend.run();
+        assertThat(site.fence(3, honestBirth)).isEqualTo(6);
+    }
+
+    @Test
+    void aBirthThatAnotherGroupMayHaveLoggedIsAskedAboutAgainLater() {
+        var site = Site.ofThree();
+        long birth = site.timeline.nowMicros() + Micros.ofSeconds(20);
+
+        assertThatThrownBy(() -> site.fence(2, birth)).hasMessageContaining("UNAVAILABLE");
+
+        site.runFor(20);
+        assertThat(site.fence(2, birth)).isEqualTo(6);
+    }
+
+    @Test
     void aNewGroupTakesNoIdThatWasResolvedBeforeIt() throws IOException {
         var site = Site.ofThree();
         site.fence(2, 1_234);

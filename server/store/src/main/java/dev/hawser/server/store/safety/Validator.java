@@ -9,6 +9,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.claims.ClaimTable;
@@ -35,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * votes, all its reads are current in all its groups, and it is as if it had run whole at that moment.
  */
 public final class Validator {
-    /** Births come from logged times, so an honest one is ahead only by what separates two groups. */
-    private static final long BIRTH_SLACK_MICROS = 60_000_000;
 
     private final GroupState state;
 
@@ -54,7 +53,7 @@ public final class Validator {
         if (absence != null) {
             return absence;
         }
-        if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + BIRTH_SLACK_MICROS) {
+        if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + TxId.BIRTH_SLACK_MICROS) {
             return new Obstacle(Denial.of(Denial.Reason.IMPOSSIBLE_TIME), false);
         }
         for (Part part : attempt.parts()) {
