@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.admin.BalanceCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.DrainCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
             RemoveCommand.class,
             GrowCommand.class,
             MoveCommand.class,
+            BalanceCommand.class,
             ForceRejoinCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -7,9 +7,9 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "grow",
-        header = "Add groups, which take the shares created from now on.",
+        header = "Add groups, which take new shares and a part of the load.",
         description =
-                "Existing shares stay in their groups until they are moved, and groups cannot be removed. To add a server, just start it.")
+                "Groups cannot be removed. To add a server, just start it: a busy cluster adds the groups that it needs.")
 public final class GrowCommand extends ChangeCommand {
     @Option(
             names = "--groups",

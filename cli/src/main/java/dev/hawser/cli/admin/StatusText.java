@@ -32,6 +32,7 @@ final class StatusText {
                 + servers(status)
                 + groups(status)
                 + movingShares(status)
+                + balance(status.balance())
                 + inDoubt(status)
                 + hottest(status)
                 + slowHolders(status)
@@ -85,7 +86,8 @@ final class StatusText {
     }
 
     private static Table groups(ClusterStatus status) {
-        var table = new Table("GROUP", "LEADER", "SHARES", "OBJECTS", "COMMITS", "DENIALS", "OTHER REPLICAS (LAG)", "");
+        var table = new Table("GROUP", "LEADER", "SHARES", "OBJECTS", "COMMITS", "DENIALS", "OPERATIONS/S", "OTHER REPLICAS (LAG)", "");
+        List<Long> loads = status.balance().operationsPerSecond();
         for (GroupStatus group : status.groups()) {
             boolean counted = group.group() != Directory.GROUP && group.leader() != 0;
             String others = group.replicas().stream()
@@ -99,6 +101,7 @@ final class StatusText {
                     counted ? group.objects() : "-",
                     counted ? group.commits() : "-",
                     counted ? group.denials() : "-",
+counted && group.group() <= loads.size() ? loads.get(group.group() - 1) : "-",
                     others.isEmpty() ? "-" : others,
                     remark(group));
         }
@@ -127,6 +130,16 @@ final class StatusText {
                 .forEach(move -> table.add(
                         move.share(), move.from(), move.to() + (move.callingOff() ? " (being called off)" : "")));
         return table;
+}
+
+    private static String balance(ClusterStatus.Balance balance) {
+        var steps = new Table("AGO", "STEP OF PLACEMENT");
+        balance.steps().forEach(step -> steps.add(seconds(step.ageMicros()), step.description()));
+        if (!balance.on()) {
+            return "\nBalancing by load is off. 'hawser balance on' starts it.\n" + steps;
+        }
+        String hot = String.join(", ", balance.hotShares());
+        return (hot.isEmpty() ? "" : "\nHot shares, which are given room: " + hot + ".\n") + steps;
     }
 
     private static Table inDoubt(ClusterStatus status) {

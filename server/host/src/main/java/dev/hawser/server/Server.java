@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.placement.Placer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -71,6 +72,7 @@ public final class Server {
     private final Membership membership;
     private final Survey survey;
     private final Deletions deletions;
+    private final Placer placer;
     private final ServerCatalog catalog;
     private final List<Loop> lanes;
     private final @Nullable LocalReplicas replicas;
@@ -106,6 +108,7 @@ public final class Server {
         heartbeats = new Heartbeats(
                 loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
+        placer = new Placer(control, courier, chores, settings.balance());
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey), deletions);
@@ -128,6 +131,7 @@ public final class Server {
         replicas = self.store()
                 ? new LocalReplicas(
                         control,
+                        placer,
                         openLogs(settings, world),
                         tenants,
                         world.meters(),
@@ -229,7 +233,7 @@ public final class Server {
             return;
         }
         var mailbox = new ServerMailbox(
-                paths, control.slowLeaders(), heartbeats, control.client(), deletions, survey, this::forceRejoin);
+                paths, control.slowLeaders(), placer, heartbeats, control.client(), deletions, survey, this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         if (replicas != null) {
             control.copy().onSaved(directory -> replicas.reconcile());
@@ -269,10 +273,9 @@ public final class Server {
     private Heartbeats.Fitness fitness() {
         boolean takesProcesses = gateway != null && isReady();
         int load = gateway == null ? 0 : gateway.load();
-        boolean full = heapLevel == Heap.Level.FULL;
         return replicas == null || shutdown.hasBegun() || !isDiskWorking()
-                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, full)
-                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, full);
+                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel)
+                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, heapLevel);
     }
 
     private void watchDisk() {
@@ -319,6 +322,7 @@ public final class Server {
         CompletableFuture<Optional<GatewayReport>> ofGateway = gateway == null
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : gateway.report().thenApply(Optional::of);
+        Placer.Report placement = placer.report();
         return CompletableFuture.allOf(ofReplicas.toArray(CompletableFuture<?>[]::new))
                 .thenCombine(
                         ofGateway,
@@ -330,7 +334,8 @@ public final class Server {
                                 diskHangs,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
-                                gatewayReport.orElse(null)));
+                                placement,
+gatewayReport.orElse(null)));
     }
 
     private void fallSilent() {

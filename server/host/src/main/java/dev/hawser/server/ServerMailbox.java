@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.placement.Placer;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
@@ -14,6 +15,7 @@ import java.util.function.IntConsumer;
 record ServerMailbox(
         Paths paths,
         SlowLeaders slowLeaders,
+Placer placer,
         Heartbeats heartbeats,
         DirectoryClient client,
         Deletions deletions,
@@ -26,6 +28,8 @@ record ServerMailbox(
         if (message instanceof ToServer.Leading leading) {
             paths.onLeading(leading.group(), from, leading.term(), leading.settled());
             slowLeaders.heard(from, leading);
+        } else if (message instanceof ToServer.Loaded loaded) {
+            placer.onLoad(loaded.load());
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
         } else if (message instanceof ToServer.Gaps gaps) {

@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
@@ -80,6 +81,11 @@ record Tenants(
         @Override
         public List<ShareEntry> pursueMoves(Shares shares) {
             return store.pursueMoves(shares);
+}
+
+@Override
+        public @Nullable Load takeLoad(long periodMicros) {
+            return store.takeLoad(periodMicros);
         }
 
         @Override

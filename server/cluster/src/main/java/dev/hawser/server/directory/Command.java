@@ -125,6 +125,19 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Turns balancing by load on or off. */
+    record SetBalancing(boolean on) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.layout().withBalancing(on));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(15).writeBoolean(on);
+        }
+    }
+
     /** Starts to move a replica, unless things have changed since the move was planned. */
     record Move(int group, int from, int to) implements Command {
         @Override
@@ -332,6 +345,7 @@ public sealed interface Command extends Message {
             case 12 -> new FinishRestore(in.readLong());
             case 13 -> new MoveShare(in.readInt(), in.readInt(), in.readInt());
             case 14 -> new EndMove(in.readInt(), in.readInt(), in.readInt());
+            case 15 -> new SetBalancing(in.readBoolean());
             case 20 -> new BeginDelete(in.readInt());
             case 21 -> new FinishDelete(in.readInt());
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);

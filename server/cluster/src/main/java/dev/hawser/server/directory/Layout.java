@@ -14,15 +14,16 @@ import org.jspecify.annotations.Nullable;
  * The servers, and where each group is. It is immutable.
  *
  * @param replicas how many copies of each group are wanted
+ * @param balancing whether shares, replicas and leaders are moved for their load
  * @param servers by id, the removed ones included
  * @param groups by number, from the directory's own group 0
  */
-public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> groups) {
+public record Layout(int replicas, boolean balancing, List<ServerEntry> servers, List<GroupEntry> groups) {
     /** The most servers that a cluster can have at once. Each sends a heartbeat to all the others. */
     public static final int MAX_SERVERS = 256;
 
     static Layout founded(Founding founding) {
-        var layout = new Layout(founding.replicas(), List.of(), List.of());
+        var layout = new Layout(founding.replicas(), true, List.of(), List.of());
         for (Member member : founding.members()) {
             layout = layout.register(member);
         }
@@ -115,6 +116,10 @@ public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> g
         return with(new ServerEntry(known.member(), standing)).withoutLeavers();
     }
 
+    Layout withBalancing(boolean on) {
+        return new Layout(replicas, on, servers, groups);
+    }
+
     /** Adds groups until that many hold shares. */
     Layout growTo(int groupCount, long bornAfter) {
         Refusal.unless(groupCount <= Founding.MAX_GROUPS, "a cluster has at most %d groups", Founding.MAX_GROUPS);
@@ -123,7 +128,7 @@ public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> g
         while (layout.groupCount() < groupCount) {
             List<GroupEntry> more = new ArrayList<>(layout.groups);
             more.add(layout.foundNextGroup(bornAfter));
-            layout = new Layout(replicas, servers, List.copyOf(more));
+            layout = new Layout(replicas, balancing, servers, List.copyOf(more));
         }
         return layout;
     }
@@ -131,15 +136,16 @@ public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> g
     Layout with(GroupEntry group) {
         List<GroupEntry> changed = new ArrayList<>(groups);
         changed.set(group.number(), group);
-        return new Layout(replicas, servers, List.copyOf(changed)).withoutLeavers();
+        return new Layout(replicas, balancing, servers, List.copyOf(changed)).withoutLeavers();
     }
 
     void write(ByteWriter out) {
-        out.writeVarint(replicas).writeList(servers, ServerEntry::write).writeList(groups, GroupEntry::write);
+        out.writeVarint(replicas).writeBoolean(balancing);
+        out.writeList(servers, ServerEntry::write).writeList(groups, GroupEntry::write);
     }
 
     static Layout read(ByteReader in) {
-        var layout = new Layout(in.readInt(), in.readList(ServerEntry::read), in.readList(GroupEntry::read));
+        var layout = new Layout(in.readInt(), in.readBoolean(), in.readList(ServerEntry::read), in.readList(GroupEntry::read));
         ByteReader.require(layout.groupCount() >= 1, "a cluster has groups");
         return layout;
     }
@@ -167,7 +173,7 @@ public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> g
         changed.removeIf(old -> old.id() == server.id());
         changed.add(server);
         changed.sort(Comparator.comparingInt(ServerEntry::id));
-        return new Layout(replicas, List.copyOf(changed), groups);
+        return new Layout(replicas, balancing, List.copyOf(changed), groups);
     }
 
     /** Removes the servers that were leaving and have nothing left. They may be dead, so none is asked. */
@@ -178,7 +184,7 @@ public record Layout(int replicas, List<ServerEntry> servers, List<GroupEntry> g
                 List<GroupEntry> released = layout.groups.stream()
                         .map(group -> group.releasedBy(server.id()))
                         .toList();
-                layout = new Layout(replicas, layout.servers, released)
+                layout = new Layout(replicas, balancing, layout.servers, released)
                         .with(new ServerEntry(server.member(), Standing.REMOVED));
             }
         }

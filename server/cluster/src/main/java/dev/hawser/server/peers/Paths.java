@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
@@ -231,7 +232,13 @@ public final class Paths implements Mesh {
     public boolean isAnyFull() {
         return peers.keySet().stream()
                 .map(this::ifUp)
-                .anyMatch(heard -> heard != null && heard.heartbeat().full());
+                .anyMatch(heard -> heard != null && heard.heartbeat().heap() == Heap.Level.FULL);
+    }
+
+    /** Tells whether the server is up, and its heap is far from full. */
+    public boolean isRoomy(int server) {
+        Heard heard = ifUp(server);
+        return heard != null && heard.heartbeat().heap() == Heap.Level.ROOMY;
     }
 
     /** Returns the number of the server's present run, or 0 if it is down. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -36,7 +37,7 @@ public sealed interface ToServer extends Message {
      * @param fitToLead the groups in which it is a voter that has caught up
      * @param takesProcesses whether it is a gateway that is ready
      * @param processes how many it serves
-     * @param full whether its heap has no room for more data
+     * @param heap how much of its heap the data takes
      */
     record Alive(
             long cluster,
@@ -46,7 +47,7 @@ public sealed interface ToServer extends Message {
             List<Integer> fitToLead,
             boolean takesProcesses,
             int load,
-            boolean full)
+            Heap.Level heap)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -58,7 +59,7 @@ public sealed interface ToServer extends Message {
                     .writeInts(fitToLead)
                     .writeBoolean(takesProcesses)
                     .writeVarint(load)
-                    .writeBoolean(full);
+                    .writeEnum(heap);
         }
     }
 
@@ -143,6 +144,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** A leader's report to the directory's replicas, which balance the load. */
+    record Loaded(Load load) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            load.write(out.writeByte(11));
+}
+}
+
     /** Answers {@code ToGroup.Delete}. */
     record Dropped(int share) implements ToServer {
         @Override
@@ -164,7 +173,7 @@ public sealed interface ToServer extends Message {
                         in.readList(ByteReader::readInt),
                         in.readBoolean(),
                         in.readInt(),
-                        in.readBoolean());
+                        in.readEnum(Heap.Level.values()));
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
@@ -175,6 +184,7 @@ public sealed interface ToServer extends Message {
             case 10 ->
                 new Forward(
                         new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
+            case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };

@@ -2,6 +2,7 @@ package dev.hawser.server.peers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
@@ -109,7 +110,7 @@ class PathsTest {
         for (long passed = 0; passed < millis; passed += 200) {
             nowMicros += Micros.ofMillis(200);
             paths.tickServers(Set.of(PEER));
-            paths.onHeartbeat(PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, false));
+            paths.onHeartbeat(PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY));
         }
     }
 

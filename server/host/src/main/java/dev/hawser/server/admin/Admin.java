@@ -72,6 +72,8 @@ public final class Admin {
                 submit(new Command.SetStanding(server, Standing.LEAVING), "server " + server + " is leaving", answer);
             case "move" ->
                 control.client().refresh(answer.after(fresh -> refusing(answer, () -> move(fresh, order, answer))));
+            case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", answer);
+            case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", answer);
             case "grow" -> grow(directory.layout(), order.groups(), answer);
             case "force-rejoin" ->
                 survey.gather(

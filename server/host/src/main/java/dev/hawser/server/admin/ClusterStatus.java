@@ -1,5 +1,6 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.server.placement.Placer;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
@@ -22,6 +23,7 @@ public record ClusterStatus(
         Provenance.Phase phase,
         List<String> problems,
         boolean settled,
+        Balance balance,
         List<ServerStatus> servers,
         List<GroupStatus> groups,
         List<MovingShare> movingShares,
@@ -29,6 +31,17 @@ public record ClusterStatus(
         List<HotObject> hottest,
         List<SlowHolder> slowHolders,
         List<SlowSubscriber> slowest) {
+
+    /**
+     * How the load is spread.
+     *
+     * @param on whether anything is moved for its load
+     * @param operationsPerSecond of each group from the first, or nothing while the directory has no leader
+     * @param hotShares the shares that are being given room
+     * @param steps what was last moved and why, the newest first
+     */
+    public record Balance(
+            boolean on, List<Long> operationsPerSecond, List<String> hotShares, List<Placer.PastStep> steps) {}
 
     /** A server. If it did not answer, it is not up, and its figures are 0. */
     public record ServerStatus(

@@ -1,5 +1,6 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.server.placement.Placer;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.ReplicaReport;
@@ -22,4 +23,5 @@ public record ServerReport(
         boolean diskHangs,
         Heap.Report heap,
         List<ReplicaReport> replicas,
+Placer.Report placement,
         @Nullable GatewayReport gateway) {}

@@ -1,5 +1,9 @@
 package dev.hawser.server.admin;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Set;
+import dev.hawser.server.placement.Placer;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
 import dev.hawser.server.admin.ClusterStatus.HotObject;
@@ -58,6 +62,7 @@ final class StatusDigest {
                 directory.provenance().phase(),
                 problems(),
                 isSettled(),
+                balance(),
                 layout.members().stream().map(this::describe).toList(),
                 groups.stream().map(group -> group.status(directory.shares())).toList(),
                 directory.shares().moving().stream()
@@ -77,11 +82,33 @@ final class StatusDigest {
                 .filter(server -> server.member().store() && replies.containsKey(server.id()))
                 .anyMatch(server ->
                         groups.stream().anyMatch(group -> group.entry.leaving().contains(server.id())));
+        Set<Integer> up = replies.keySet();
+        Set<Integer> slow = up.stream().filter(isSlow::test).collect(Collectors.toSet());
         return !discarding
                 && directory.shares().moving().isEmpty()
                 && groups.stream().allMatch(GroupView::isSettled)
-                && Planner.next(directory.layout(), replies::containsKey, replies::containsKey, isSlow)
+                && Planner.next(directory.layout(), new Planner.Health(up, up, slow, up))
                         .isEmpty();
+    }
+
+    private ClusterStatus.Balance balance() {
+        Survey.Reply planning = replies.get(groups.get(Directory.GROUP).leader());
+        Placer.Report loads = planning == null
+                ? new Placer.Report(List.of(), List.of(), List.of())
+                : planning.report().placement();
+        // Earlier steps may have been taken by other leaders of the directory.
+        List<Placer.PastStep> steps = replies.values().stream()
+                .flatMap(reply -> reply.report().placement().steps().stream())
+                .toList();
+        return new ClusterStatus.Balance(
+                directory.layout().balancing(),
+                loads.operationsPerSecond(),
+                loads.hotShares().stream()
+                        .map(directory.shares()::get)
+                        .filter(Objects::nonNull)
+                        .map(ShareEntry::name)
+                        .toList(),
+                highest(steps, step -> -step.ageMicros(), LISTED));
     }
 
     private List<String> problems() {

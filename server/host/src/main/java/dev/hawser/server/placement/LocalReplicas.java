@@ -25,13 +25,13 @@ public final class LocalReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
     private final Control control;
+    private final Placer placer;
     private final ReplicaHost host;
     private final Tenant.Factory tenants;
     private final Meters meters;
     private final List<Loop> storeLoops;
     private final Set<Integer> unstartedOnDisk;
     private final Map<Integer, LocalReplica> running = new TreeMap<>();
-    private final SingleFlight planning = new SingleFlight();
     private final SingleFlight releasing = new SingleFlight();
 
     /** The groups whose replicas are being discarded, and cannot start again until that is done. */
@@ -40,8 +40,9 @@ public final class LocalReplicas {
     private boolean stopping;
 
     public LocalReplicas(
-            Control control, ReplicaHost host, Tenant.Factory tenants, Meters meters, List<Loop> storeLoops) {
+            Control control, Placer placer, ReplicaHost host, Tenant.Factory tenants, Meters meters, List<Loop> storeLoops) {
         this.control = control;
+        this.placer = placer;
         this.host = host;
         this.tenants = tenants;
         this.meters = meters;
@@ -58,7 +59,11 @@ public final class LocalReplicas {
         directory.layout().groups().stream()
                 .filter(group -> !going.contains(group.number()))
                 .forEach(this::reconcile);
-        planIfLeading();
+        running.values().stream()
+                .filter(LocalReplica::isLeading)
+                .forEach(replica -> replica.tell(steward -> steward.publishLoad(placer)));
+        LocalReplica directoryReplica = running.get(Directory.GROUP);
+        placer.proceed(directoryReplica != null && directoryReplica.isLeading());
     }
 
     private void reconcile(GroupEntry group) {
@@ -154,23 +159,6 @@ public final class LocalReplicas {
             steward.discard();
             control.loop().execute(() -> going.remove(group));
         });
-    }
-
-    /** The directory's leader plans, so that one server's idea of who is healthy decides. */
-    private void planIfLeading() {
-        LocalReplica directoryReplica = running.get(Directory.GROUP);
-        Directory directory = control.copy().latest();
-        if (directoryReplica != null && directoryReplica.isLeading() && directory != null) {
-            Planner.next(
-                            directory.layout(),
-                            control.paths()::isSteady,
-                            control.paths()::takesReplicas,
-                            control.slowLeaders()::isSlow)
-                    .ifPresent(step -> planning.run(answer -> {
-                        LOG.info("Next step of placement: {}", step);
-                        control.client().submit(step, answer);
-                    }));
-        }
     }
 
     /** A leader works much harder than a follower, so the groups that this server should lead are kept apart. */

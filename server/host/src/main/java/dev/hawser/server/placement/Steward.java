@@ -1,5 +1,6 @@
 package dev.hawser.server.placement;
 
+import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
@@ -54,6 +55,13 @@ final class Steward {
 
     ReplicaReport report(long overdueIndex) {
         return new ReplicaReport(group, replica.status(), overdueIndex, tenant.report());
+    }
+
+    void publishLoad(Placer placer) {
+        Load load = tenant.takeLoad(placer.periodMicros());
+        if (load != null) {
+            placer.publish(load);
+        }
     }
 
     void forceRejoin() {

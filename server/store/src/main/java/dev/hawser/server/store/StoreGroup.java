@@ -2,6 +2,7 @@ package dev.hawser.server.store;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -123,6 +124,11 @@ public final class StoreGroup {
                 inDoubt,
                 hottest,
                 leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT));
+    }
+
+    /** Returns the load that it has measured as the leader, once in each period, and otherwise null. */
+    public @Nullable Load takeLoad(long periodMicros) {
+        return leader == null ? null : leader.takeLoad(periodMicros);
     }
 
     public void close() {

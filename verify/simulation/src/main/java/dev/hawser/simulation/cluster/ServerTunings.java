@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.ReplicationSettings;
@@ -22,7 +23,8 @@ final class ServerTunings {
         return usual.withSilence(silence)
                 .withReplication(drawReplication(usual.replication(), silence, dice))
                 .withStore(drawStore(usual.store(), dice))
-                .withGateway(drawGateway(usual.gateway(), dice));
+                .withGateway(drawGateway(usual.gateway(), dice))
+.withBalance(new BalanceSettings(anyTime(dice), dice.scaled(1, 100_000)));
     }
 
     /** The order of the thresholds leaves the period of probes little freedom beside the tick. */

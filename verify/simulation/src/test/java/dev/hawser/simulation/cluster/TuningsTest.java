@@ -29,6 +29,7 @@ class TuningsTest {
             note("replication", server.replication());
             note("store", server.store());
             note("gateway", server.gateway());
+            note("balance", server.balance());
             note("client", ClientTunings.draw(dice, ClientTunings.drawConnection(dice)));
         }
 

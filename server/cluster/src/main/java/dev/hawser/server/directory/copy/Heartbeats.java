@@ -1,5 +1,6 @@
 package dev.hawser.server.directory.copy;
 
+import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -54,7 +55,7 @@ public final class Heartbeats {
 
     /** What this server can take on, as its heartbeat tells it. */
     public record Fitness(
-            boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int load, boolean full) {}
+            boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int load, Heap.Level heap) {}
 
     public Timer start() {
         beat();
@@ -126,7 +127,7 @@ public final class Heartbeats {
                 now.fitToLead(),
                 now.takesProcesses(),
                 now.load(),
-                now.full());
+                now.heap());
     }
 
     private void complain(String text) {

@@ -1,5 +1,7 @@
 package dev.hawser.server.store.leader;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
@@ -52,6 +54,7 @@ public final class Leader {
     private final Turns turns;
     private final HotObjects hotObjects = new HotObjects();
     private final HotKeys hotKeys;
+    private final LoadMeter meter;
     private final Admission admission;
     private final Stamps stamps;
     private final Feeds feeds;
@@ -88,6 +91,7 @@ public final class Leader {
         copies = new Copies(context, state, tail);
         departures = new Departures(context, state.moves(), batcher, copies);
         arrivals = new Arrivals(context, state.moves(), batcher);
+        meter = new LoadMeter(context.group(), context.roster()::groupCount, context.loop().random(), context.nowMicros());
         moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals);
         admission = new Admission(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
@@ -122,6 +126,7 @@ public final class Leader {
 
     public void handle(int server, ToGroup message) {
         if (message instanceof ToGroup.Validate validate) {
+            meter.count(validate.attempt());
             admission.onValidate(lane(server, validate.lane()), validate);
             recheckSoon();
         } else if (message instanceof ToGroup.Detour detour) {
@@ -144,6 +149,7 @@ public final class Leader {
         } else if (message instanceof ToGroup.HolderWaited waited) {
             margins.onHolderWaited(waited.micros());
         } else if (message instanceof ToGroup.Check check) {
+            meter.count(check.attempt());
             admission.onCheck(lane(server, check.lane()), check.attempt());
         } else if (message instanceof ToGroup.Fence fence) {
             fence(lane(server, fence.lane()), fence.id(), fence.adopter());
@@ -190,6 +196,11 @@ public final class Leader {
         if (context.nowMicros() - forgotAtMicros >= context.paths().silence().tickMicros() && batcher.isBusy()) {
             forget();
         }
+    }
+
+    /** Returns the load since it was last taken, or null if that was less than the period ago. */
+    public @Nullable Load takeLoad(long periodMicros) {
+        return context.nowMicros() - meter.sinceMicros() < periodMicros ? null : meter.take(context.nowMicros());
     }
 
     public List<GroupReport.HotObject> hottest(int limit) {
@@ -325,6 +336,7 @@ public final class Leader {
             List<ToLane.HotKey> hints = hotKeys.onGrant(request, nowMicros());
             if (!hints.isEmpty()) {
                 margins.onHotTurn();
+                hints.forEach(hint -> meter.noteHot(hint.share()));
                 hints.forEach(hint -> context.courier().send(lane, hint));
             }
             context.courier().send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
