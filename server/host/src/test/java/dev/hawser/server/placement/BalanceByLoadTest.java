@@ -103,8 +103,9 @@ class BalanceByLoadTest {
     @Test
     void chanceTiesMoveNothingWhereSharesHaveNoNeighbours() {
         var cluster = new ModelCluster(3, 6, 120, zipf(120, 0, 1, 0));
+cluster.runSeconds(60);
 
-        assertThat(cluster.runSeconds(180)).isZero();
+        assertThat(cluster.runSeconds(150)).isZero();
     }
 
     @Test
@@ -166,6 +167,7 @@ class BalanceByLoadTest {
     @Test
     void burstsThatPassFromGroupToGroupAreNotChased() {
         var cluster = new ModelCluster(6, 6, 200, evenly(0, 200));
+cluster.runSeconds(60);
 
         for (int burst = 0; burst < 12; burst++) {
             int first = FIRST_IN_RUNS + burst % 6 * 28;

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.acts;
 
+import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.faults.Mover;
@@ -9,7 +10,7 @@ import dev.hawser.simulation.workload.Crowd;
 import dev.hawser.simulation.workload.Mix;
 import dev.hawser.simulation.world.Dice;
 
-/** Random applications run through random faults, at times while operators change the cluster and move shares. Then it must recover. */
+/** Random applications run through random faults, at times while operators or the balancer change the cluster and move shares. Then it must recover. */
 public final class Turmoil {
     private final Stage stage;
     private final Dice dice;
@@ -31,6 +32,11 @@ public final class Turmoil {
             stage.timeline().note(() -> "the servers' tunables are absurd until the faults end");
             cluster.restartWithAbsurdTunings(true);
         }
+        boolean balancing = dice.chance(0.25);
+        if (balancing) {
+            stage.timeline().note(() -> "the servers balance any load, and within seconds");
+            cluster.restartWith(new BalanceSettings(dice.scaled(Micros.ofMillis(70), Micros.ofMillis(200)), 1));
+        }
         var crowd = new Crowd(cluster, stage.audit(), mix, dice.fork());
         for (int left = dice.between(2, 5); left > 0; left--) {
             crowd.add();
@@ -40,9 +46,12 @@ public final class Turmoil {
         }
         Operator operator = dice.chance(0.1) ? new Operator(cluster, dice.fork(), false, stage::planShares) : null;
         var nemesis = new Nemesis(cluster, crowd, dice.fork(), () -> operator != null && !operator.isDone());
-        Mover mover = cluster.shape().groups() > 1 && dice.chance(0.5)
-                ? new Mover(cluster, stage.firstShares(), dice.fork())
-                : null;
+        boolean moving = cluster.shape().groups() > 1 && dice.chance(0.5);
+        Mover mover = moving || balancing || absurd ? new Mover(cluster, stage.firstShares(), dice.fork()) : null;
+        if (mover != null && !moving) {
+            // It is there only to put back what the balancer moves.
+            mover.stop();
+        }
         // A replica moves only to a server that has been up for five seconds.
         stage.timeline()
                 .runFor(dice.scaled(Micros.ofSeconds(2), Micros.ofSeconds(8))

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.connection.ConnectionTuning;
 import dev.hawser.kernel.runtime.Micros;
@@ -40,6 +41,7 @@ public final class SimulatedCluster {
     private int serverCount;
     private int clientCount;
     private boolean drawsServerTunings;
+    private BalanceSettings balance = BalanceSettings.DEFAULT;
     private int addedGroups;
     private long clockJumpsMicros;
 
@@ -123,6 +125,16 @@ public final class SimulatedCluster {
     /** Restarts the running servers. From now on each start draws absurd tunables of its own, or else takes the shape's again. */
     public void restartWithAbsurdTunings(boolean absurd) {
         drawsServerTunings = absurd;
+        restartRunning();
+    }
+
+    /** Restarts the running servers, which from now on balance the load in this way. */
+    public void restartWith(BalanceSettings settings) {
+        balance = settings;
+        restartRunning();
+    }
+
+    private void restartRunning() {
         for (SimulatedServer server : List.copyOf(servers())) {
             if (server.isUp()) {
                 server.kill();
@@ -133,7 +145,7 @@ public final class SimulatedCluster {
 
     /** Returns the settings for a server that is starting. */
     ServerSettings tune(ServerSettings untuned) {
-        ServerSettings usual = shape.applyTo(untuned);
+        ServerSettings usual = shape.applyTo(untuned).withBalance(balance);
         return drawsServerTunings ? ServerTunings.draw(usual, dice) : usual;
     }
 

@@ -109,7 +109,16 @@ public final class Operator {
 
     private void grow() {
         int added = dice.between(1, 2);
-        order("grow", Order.forGroups(cluster.planGroups(added)));
+        int groups = cluster.planGroups(added);
+        // The balancer may have added more meanwhile, and an order to have fewer is refused.
+        then("grow to " + groups + " groups", () -> {
+            if (status != null && status.groups().size() <= groups) {
+                status = null;
+                ask("grow", Order.forGroups(groups), reply -> {});
+                return false;
+            }
+            return statusShows(now -> now.groups().size() > groups);
+        });
         once("use the new groups", () -> onGrown.accept(added));
     }
 
