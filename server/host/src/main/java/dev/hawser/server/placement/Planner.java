@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
  *
  * <p>Once those hold, and if the cluster is busy, it goes by load. Shares move until the groups are even ({@link Transfers}). Leaders and
  * replicas then change places until the stores are, but only in ways that keep their numbers even, so no rule undoes another's work.
- * If the stores are still uneven because the groups cannot be dealt out to them equally, groups are added.
+ * If there are too few groups for every store to lead one, or to deal them out evenly, groups are added.
  *
  * <p>A server that is merely down keeps its replicas: it is usually back long before they could be copied, and only an
  * operator knows when it won't be.
@@ -295,7 +295,7 @@ public final class Planner {
     private Optional<Step> nextGrowth(List<StoreLoads> thirds) {
         int stores = activeStores.size();
         int wanted = Math.min(Founding.MAX_GROUPS, (layout.groupCount() + stores - 1) / stores * stores);
-        boolean uneven = thirds.stream().allMatch(loads -> loads.unevenness() > GROWTH_THRESHOLD);
+        boolean uneven = layout.groupCount() < stores || thirds.stream().allMatch(loads -> loads.unevenness() > GROWTH_THRESHOLD);
         boolean mayGrow = wanted > layout.groupCount() && wanted <= 2 * stores && stores >= layout.replicas();
         return uneven && mayGrow && activeStores.stream().noneMatch(isSlow::test)
                 ? Optional.of(Step.of(

@@ -170,8 +170,9 @@ cluster.runSeconds(60);
 cluster.runSeconds(60);
 
         for (int burst = 0; burst < 12; burst++) {
-            int first = FIRST_IN_RUNS + burst % 6 * 28;
-            cluster.setWorkload(mix(evenly(0, 200), 0.5, evenly(first, first + 20)));
+            int group = 1 + burst % 6;
+            int[] busy = IntStream.range(0, 200).filter(share -> cluster.groupOf(share) == group).toArray();
+            cluster.setWorkload(mix(evenly(0, 200), 0.5, random -> new Use(List.of(busy[random.nextInt(busy.length)]), 4)));
             assertThat(cluster.runSeconds(15)).isZero();
         }
     }

@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.OutcomeUnknownException;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
@@ -34,10 +35,10 @@ class BalanceTest {
     }
 
     @AfterEach
-    void everyCommitIsThereOnce() {
+    void everyCommitIsThereOnce() throws OutcomeUnknownException {
         writers.forEach(Writer::stop);
         story.passMillis(2_000);
-        long counted = story.await(console.hawser().runAsync(tx -> shares.stream()
+        long counted = story.await(console.hawser().transactAsync(tx -> shares.stream()
                         .mapToLong(share -> console.share(share).counter("n").get(tx))
                         .sum()))
                 .orThrow();
