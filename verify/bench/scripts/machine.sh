@@ -11,7 +11,8 @@
 #   --set KEY=VALUE     a setting for every server; --store-set and --gateway-set are for one kind. Repeatable
 #   --init OPTION       an option for 'hawser init', such as --groups=6. Repeatable
 #   --server-jvm OPTION an option for the servers' JVMs. Repeatable
-#   --fault NAME        as for bench. slow-server needs root, a C compiler and iproute2 on the stores
+#   --fault NAME        as for bench. slow-server needs root, a C compiler and iproute2 on the stores. With add-stores,
+#                       the cluster is founded on the first half of the stores, and the others start under load
 #   --all-addresses     give processes the stores' addresses too, and not only the gateways'
 #
 # HOSTS are separated by commas. The servers have the ids from 1, in that order.
@@ -49,6 +50,9 @@ done
 [[ $# -ge 2 && $me && $data && $out && ${stores[*]} && ${drivers[*]} ]] || usage
 workload=("${@:2}")
 servers=("${stores[@]}" "${gateways[@]}")
+founders=("${stores[@]}") server=''
+[[ $fault != add-stores ]] || founders=("${stores[@]:0:(${#stores[@]} + 1) / 2}")
+first_servers=("${founders[@]}" "${gateways[@]}")
 
 # index_of HOST LIST...: prints the host's place in the list, from 0, or nothing.
 index_of() {
@@ -63,14 +67,14 @@ address_of() { getent ahostsv4 "$1" | awk '{ print $1; exit }'; }
 
 prepare_access() {
   local given=("${gateways[@]}")
-  [[ ${given[*]} && ! $all_addresses ]] || given=("${servers[@]}")
+  [[ ${given[*]} && ! $all_addresses ]] || given=("${first_servers[@]}")
   access=(--run machines --connect "$(IFS=, && echo "${given[*]/%/:$PORT}")")
   [[ ! $security ]] || access+=(--trust "$security/authority.pem" --token-file "$security/admin.token")
 }
 
 prepare_server() {
   settings=(--id "$id" --data "$data/server" --listen "0.0.0.0:$PORT" "--set=advertise=$me:$PORT" "--set=monitor.listen=0.0.0.0:$MONITOR_PORT")
-  for i in "${!stores[@]}"; do settings+=(--seed "$((i + 1))=${stores[i]}:$PORT"); done
+  for i in "${!founders[@]}"; do settings+=(--seed "$((i + 1))=${stores[i]}:$PORT"); done
   if [[ $security ]]; then
     settings+=(--set=security.{certificate="$security/server.pem",key="$security/server.key"})
     settings+=(--set=security.{authority="$security/authority.pem",token-key="$security/token-keys.json"})
@@ -100,7 +104,7 @@ is_listening() { (: <>"/dev/tcp/$1/$PORT") 2>/dev/null; }
 # A process that finds only some of the gateways up would crowd onto those.
 await_servers() {
   local host
-  for host in "${servers[@]}"; do
+  for host in "${first_servers[@]}"; do
     until is_listening "$host"; do
       ((SECONDS < 120)) || { echo "The server on $host has not started." >&2 && exit 1; }
       sleep 0.5
@@ -127,7 +131,7 @@ restore() {
 # Keeps the counters as they are now. table.py takes their differences.
 note_counters() {
   cat /proc/uptime /proc/stat >"$out/$1.machine"
-  [[ $role != driver ]] || return 0
+  [[ $server ]] || return 0
   cat /proc/"$server"/task/*/stat >"$out/$1.threads" 2>/dev/null || true
   ss -OHtin state established |
     awk '{ line = $1 " " $2 " " $3 " " $4; for (i = 5; i <= NF; i++) if ($i ~ /^(bytes_sent|bytes_received|segs_out):/) line = line " " $i; print line }' >"$out/$1.sockets"
@@ -146,6 +150,7 @@ follow_run() {
     case $stage in
       measuring | measured) note_counters "$stage" ;;
       strike | restore) [[ " $victims " != *" $id "* ]] || "$stage" ;;
+      grow) [[ $role == driver || $server ]] || start_server ;;
       drained) [[ $role == driver ]] || note_live_heap || true ;;
       finished) return 0 ;;
     esac
@@ -184,13 +189,13 @@ echo "$me $(address_of "$me") $role $id $(nproc)" >"$out/role"
 prepare_access
 if [[ $role != driver ]]; then
   prepare_server
-  start_server
+  [[ ! $(index_of "$me" "${first_servers[@]}") ]] || start_server
 fi
 await_servers
 if [[ $role == driver ]]; then
   # A build from before the trace of stages lacks this option.
   if [[ $("$hawser" bench --help) == *--monitors* ]]; then
-    workload+=(--monitors "$(IFS=, && echo "${servers[*]/%/:$MONITOR_PORT}")")
+    workload+=(--monitors "$(IFS=, && echo "${first_servers[*]/%/:$MONITOR_PORT}")")
   fi
   "$hawser" bench "${workload[@]}" "${access[@]}" ${fault:+--fault "$fault"} --floor-port $FLOOR_PORT \
     --part "$part/${#drivers[@]}" --result "$out/part.json" >"$out/bench.log" 2>&1 &

@@ -102,6 +102,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--no-shortcuts", description = "Take all turns through each process's own gateway.")
     private boolean noShortcuts;
 
+    @Option(names = "--no-balance", description = "Turn the cluster's balancing by load off, and leave it off.")
+    private boolean noBalance;
+
     @Mixin
     private final ReportOptions report = new ReportOptions();
 
@@ -127,7 +130,8 @@ public final class BenchCommand implements Callable<Integer> {
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(
                                 plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log)
-                        .withFloor(Responders.startFor(cluster))
+                        .withBalancing(!noBalance).withMoreStores(() -> local.addTheRest(cluster))
+.withFloor(Responders.startFor(cluster))
                         .withStagesFrom(cluster.servers().stream()
                                 .map(ServerProcess::monitor)
                                 .toList());
@@ -142,7 +146,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
         var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
-        part.withStagesFrom(remote.monitors.stream()
+        part.withBalancing(!noBalance).withStagesFrom(remote.monitors.stream()
                 .map(address -> URI.create("http://" + address))
                 .toList());
         if (remote.floorPort != null) {

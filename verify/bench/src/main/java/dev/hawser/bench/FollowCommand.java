@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
         description = {
             "Print a line as the run with this --run reaches each stage: 'warming', 'measuring', 'measured', 'drained'"
                     + " and 'finished'.",
-            "If it has a fault that strikes servers, 'strike IDS' and 'restore IDS' say when that is due, and to which."
+            "If it has a fault that strikes servers, 'strike IDS' and 'restore IDS' say when that is due, and to which.",
+"With add-stores, 'grow' says when the other stores are due."
         })
 final class FollowCommand implements Callable<Integer> {
     @Mixin
@@ -65,6 +66,10 @@ final class FollowCommand implements Callable<Integer> {
             out.println("strike " + ids);
             Waits.until(strike.untilNanos());
             out.println("restore " + ids);
+        }
+        if (fault == Plan.Fault.ADD_STORES) {
+            Waits.until(Strike.of(fault, timetable).fromNanos());
+            out.println("grow");
         }
         Waits.until(timetable.endNanos());
         out.println("measured");

@@ -19,7 +19,7 @@ final class LocalClusterOptions {
         SPREAD
     }
 
-    @Option(names = "--servers", paramLabel = "N", description = "Store servers, or 0 for 3, and 6 to lose a group.")
+    @Option(names = "--servers", paramLabel = "N", description = "Store servers, or 0 for 3, and 6 to lose a group or to add half.")
     private int servers;
 
     @Option(names = "--gateways", paramLabel = "N", description = "Gateways apart from the stores.")
@@ -49,12 +49,25 @@ final class LocalClusterOptions {
             description = "Put the servers' data and logs here, and keep them.")
     private @Nullable Path folder;
 
+    private int lateStores;
+
     /** Fills in what was left to the plan. On three stores, a group cannot lose its majority unless all do. */
     void suit(Plan plan) {
-        boolean losesGroup = plan.fault() == Plan.Fault.LOSE_GROUP;
+        boolean grows = plan.fault() == Plan.Fault.ADD_STORES;
         if (servers == 0) {
-            servers = losesGroup ? 6 : 3;
+            servers = grows || plan.fault() == Plan.Fault.LOSE_GROUP ? 6 : 3;
             groups = Objects.requireNonNullElse(groups, 6);
+        }
+        if (grows) {
+            lateStores = servers / 2;
+            // Processes are given only the first servers, whose work as gateways would hide what the stores do.
+            gateways = gateways == 0 ? 2 : gateways;
+        }
+    }
+
+    void addTheRest(LocalCluster cluster) {
+        for (int i = 0; i < lateStores; i++) {
+            cluster.addServer();
         }
     }
 
@@ -63,7 +76,7 @@ final class LocalClusterOptions {
     }
 
     LocalCluster start(WarmHeaps heaps) {
-        ClusterPlan plan = ClusterPlan.servers(servers).gateways(gateways).warmedUp();
+        ClusterPlan plan = ClusterPlan.servers(servers - lateStores).gateways(gateways).warmedUp();
         heaps.applyTo(plan);
         plan.jvmOptions(jvmOptions.toArray(String[]::new));
         if (replicas != null) {

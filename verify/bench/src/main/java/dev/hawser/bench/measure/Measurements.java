@@ -23,6 +23,7 @@ public final class Measurements {
     public final List<HotCall> hotCalls = Collections.synchronizedList(new ArrayList<>());
     public final List<FloorSample> floor = Collections.synchronizedList(new ArrayList<>());
     public final List<FloorSample> idleFloor = Collections.synchronizedList(new ArrayList<>());
+    public final List<StoreCores> storeCores = Collections.synchronizedList(new ArrayList<>());
     public final Latencies generatorLateness = new Latencies();
     public final Latencies consoleOpen = new Latencies();
     public final Latencies windowShift = new Latencies();
@@ -60,6 +61,7 @@ public final class Measurements {
         hotCalls.addAll(other.hotCalls);
         floor.addAll(other.floor);
         idleFloor.addAll(other.idleFloor);
+        storeCores.addAll(other.storeCores);
         other.figures.forEach(this::note);
         other.unfinishedByReason.forEach((reason, count) -> unfinishedByReason.merge(reason, count, Long::sum));
         commitsByProcess.putAll(other.commitsByProcess);

@@ -55,7 +55,8 @@ public record Plan(
         SLOW_SERVER,
         LOSE_GROUP,
         RESTART_ALL,
-        MOVE_HOT_SHARE;
+        MOVE_HOT_SHARE,
+        ADD_STORES;
 
         public boolean strikesServers() {
             return this == FREEZE_SERVER || this == SLOW_SERVER || this == LOSE_GROUP || endsServers();

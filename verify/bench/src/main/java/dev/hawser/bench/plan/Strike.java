@@ -6,6 +6,7 @@ public record Strike(long fromNanos, long untilNanos) {
     private static final double SLOW_UNTIL = 0.8;
     private static final double OUTAGE_FROM = 0.2;
     private static final double OUTAGE_AT_MOST_UNTIL = 0.7;
+    private static final double ADDED_AT = 0.1;
     private static final long LOST_NANOS = 20 * Timetable.SECOND_NANOS;
     private static final long DOWN_NANOS = 3 * Timetable.SECOND_NANOS;
 
@@ -14,6 +15,7 @@ public record Strike(long fromNanos, long untilNanos) {
             case SLOW_SERVER -> new Strike(timetable.at(SLOW_FROM), timetable.at(SLOW_UNTIL));
             case LOSE_GROUP -> outage(timetable, LOST_NANOS);
             case RESTART_ALL -> outage(timetable, DOWN_NANOS);
+            case ADD_STORES -> new Strike(timetable.at(ADDED_AT), timetable.endNanos());
             default -> throw new IllegalArgumentException(fault + " is timed by the part that causes it");
         };
     }

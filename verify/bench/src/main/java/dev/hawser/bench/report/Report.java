@@ -1,5 +1,6 @@
 package dev.hawser.bench.report;
 
+import dev.hawser.bench.measure.StoreCores;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 /** The figures of a whole run. {@code docs/benchmarks.md} says what each key means. */
 public final class Report {
     private static final double MIB = 1 << 20;
+    private static final double EVEN_STORES = 0.25;
     private static final Map<Figure, String> PLAIN_KEYS = new EnumMap<>(Map.of(
             Figure.DRIVER_JVMS, "driverJvms",
             Figure.MOST_PROCESSES_PER_JVM, "processesPerJvm",
@@ -189,7 +191,25 @@ public final class Report {
         if (!measurements.duringFault.isEmpty()) {
             putClasses(json.putObject("duringFault"), measurements.duringFault, figure(Figure.WATCHED_SECONDS));
         }
-        putRecovery();
+        if (measurements.storeCores.isEmpty()) {
+            putRecovery();
+        } else {
+            putStores(measurements.storeCores);
+        }
+    }
+
+    private void putStores(List<StoreCores> spans) {
+        ArrayNode rows = json.putArray("stores");
+        for (StoreCores span : spans) {
+            ObjectNode row = rows.addObject().put("hotLeader", span.hotLeader());
+            row.set("fromSecond", number(span.fromSecond()));
+            row.set("unevenness", number(span.unevenness()));
+            ObjectNode cores = row.putObject("cores");
+            new TreeMap<>(span.coresByStore()).forEach((store, used) -> cores.set(store.toString(), number(used)));
+        }
+        json.set("storeUnevenness", number(spans.get(spans.size() - 1).unevenness()));
+        double evenSecond = StoreCores.evenFromSecond(spans.subList(1, spans.size()), EVEN_STORES);
+        json.set("storesEvenAfterSeconds", number(evenSecond - figure(Figure.FAULT_START_SECONDS)));
     }
 
     private void putRecovery() {

@@ -68,6 +68,7 @@ public final class Summary {
             "Fault      {fault} from {faultStartSecond} s to {faultEndSecond} s; normal {recoveryMs} ms after {recoveryFromSecond} s",
             "           views current again after {currentAgainMs} ms",
             "           carried {capacityPerSecond}/s; offered {offeredPerSecond}/s, confirmed {goodputPerSecond}/s",
+            "Growth     stores added at {faultStartSecond} s; all within 25% of their mean {storesEvenAfterSeconds} s later",
             "Checked    {sampledViews} sampled views",
             "           {resolvedUnknowns} unknown outcomes, all resolved",
             "           {comparedCopies} final copies of shares");
@@ -96,6 +97,7 @@ public final class Summary {
             printRows(out, json.path("duringFault"));
         }
         printStages(out);
+        printStores(out);
         out.println();
         DETAILS.forEach(template -> fill(template).ifPresent(out::println));
         json.path("unfinishedByReason")
@@ -160,6 +162,21 @@ public final class Summary {
                     }
                     out.println();
                 });
+    }
+
+    private void printStores(PrintWriter out) {
+        if (json.has("stores")) {
+            out.printf("%n%11s%12s  cores of each store (* leads the hot share)%n", "from second", "furthest");
+        }
+        for (JsonNode span : json.path("stores")) {
+            out.printf(Locale.ROOT, "%11.0f%11.0f%%", span.path("fromSecond").asDouble(), 100 * span.path("unevenness").asDouble());
+            span.path("cores").properties().forEach(store -> out.printf(
+                    Locale.ROOT,
+                    "%6.2f%s",
+                    store.getValue().asDouble(),
+                    store.getKey().equals(span.path("hotLeader").asText()) ? "*" : " "));
+            out.println();
+        }
     }
 
     private static String brief(JsonNode millis) {

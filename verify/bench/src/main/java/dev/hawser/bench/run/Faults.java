@@ -28,7 +28,7 @@ record Faults(
             case PAUSE_CONSOLES -> drivers.idle().ifPresent(this::pause);
             case RECONNECT -> cutConsoles();
             case OVERLOAD -> new Overload(timetable, drivers, measurements, audience).cause();
-            case SLOW_SERVER, LOSE_GROUP, RESTART_ALL, MOVE_HOT_SHARE ->
+            case SLOW_SERVER, LOSE_GROUP, RESTART_ALL, MOVE_HOT_SHARE, ADD_STORES ->
                 throw new IllegalArgumentException(fault + " has a class of its own");
         }
     }

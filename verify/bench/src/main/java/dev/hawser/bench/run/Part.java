@@ -31,6 +31,8 @@ public final class Part {
     private final Measurements measurements = new Measurements();
     private @Nullable Responders responders;
     private List<URI> monitors = List.of();
+    private Runnable moreStores = () -> {};
+    private boolean balancing = true;
     private volatile boolean endWanted;
     private volatile int durationSeconds;
 
@@ -61,6 +63,18 @@ public final class Part {
         return this;
     }
 
+    /** Says how to start the stores that {@code --fault add-stores} adds, if that is for this process to do. */
+    public Part withMoreStores(Runnable start) {
+        moreStores = start;
+        return this;
+    }
+
+    /** With false, has the run turn the cluster's balancing by load off, and leave it so. That needs the admin right. */
+    public Part withBalancing(boolean on) {
+        balancing = on;
+        return this;
+    }
+
     public PartResult run() {
         ViewBoard.fileOf(plan.run()).toFile().deleteOnExit();
         try (Hawser hawser = Dataset.connect(access)) {
@@ -86,6 +100,9 @@ public final class Part {
     private void conduct(Hawser hawser, Consumer<Stage> meet) {
         var dataset = new Dataset(hawser, plan.workload());
         var local = new LocalServers(servers, hawser);
+        if (!balancing && isFirst()) {
+            hawser.admin("stop-balancing", "{}");
+        }
         long tallyBefore = isFirst() ? prepare(dataset) : 0;
         meet.accept(Stage.LOADED);
 
@@ -120,6 +137,10 @@ public final class Part {
                         } else if (fault == Plan.Fault.MOVE_HOT_SHARE) {
                             new HotShareMoves(hawser, plan.workload(), timetable, measurements, audience)
                                     .cause(isFirst());
+                        } else if (fault == Plan.Fault.ADD_STORES) {
+                            if (isFirst()) {
+                                new Growth(hawser, plan.workload(), timetable, measurements, audience).cause(moreStores);
+                            }
                         } else if (fault != null) {
                             new Faults(timetable, drivers, local, measurements, audience).cause(fault);
                         }
@@ -216,7 +237,7 @@ public final class Part {
     }
 
     private boolean measuresServers() {
-        return !servers.isEmpty() && keepsServers();
+        return !servers.isEmpty() && keepsServers() && plan.fault() != Plan.Fault.ADD_STORES;
     }
 
     /** A server that is killed takes its counters with it. */
