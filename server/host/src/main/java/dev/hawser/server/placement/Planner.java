@@ -100,12 +100,16 @@ public final class Planner {
                 .or(() -> planner.nextGrowth(stores));
     }
 
-    /** A possible move, and what it gains. Among equals, one that moves a follower spares its group a hand-over. */
-    private record Option(Command.Move move, boolean vacates, int zoneGain, int countGap, boolean keepsLeader) {
+    /**
+     * A possible move, and what it gains. Among equals, one that moves a follower spares its group a hand-over. And the groups take turns,
+     * or new servers would take some groups whole, and share no load with the old ones.
+     */
+    private record Option(Command.Move move, boolean vacates, int zoneGain, int countGap, boolean keepsLeader, int earlierMoves) {
         static final Comparator<Option> WORTH = Comparator.comparing(Option::vacates)
                 .thenComparingInt(Option::zoneGain)
                 .thenComparingInt(Option::countGap)
-                .thenComparing(Option::keepsLeader);
+                .thenComparing(Option::keepsLeader)
+.thenComparingInt(option -> -option.earlierMoves);
 
         boolean gains() {
             return vacates || zoneGain > 0 || (zoneGain == 0 && countGap >= 2);
@@ -165,7 +169,8 @@ public final class Planner {
                         vacates,
                         zoneGain,
                         countGap,
-                        from != group.preferredLeader()));
+                        from != group.preferredLeader(),
+group.move()));
             }
         }
     }
