@@ -10,8 +10,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "balance",
         header = "Turn balancing by load on or off, for the whole cluster.",
-        description = "It is on in a new cluster. While it is off, shares move only by 'hawser move' and no group is added"
-                + " unasked. Servers are still drained, and given equal numbers of replicas and leaders.")
+        description =
+                "It is on in a new cluster. While it is off, shares move only by 'hawser move' and no group is added"
+                        + " unasked. Servers are still drained, and given equal numbers of replicas and leaders.")
 public final class BalanceCommand extends PrintingCommand {
     enum Position {
         ON,

@@ -86,7 +86,16 @@ final class StatusText {
     }
 
     private static Table groups(ClusterStatus status) {
-        var table = new Table("GROUP", "LEADER", "SHARES", "OBJECTS", "COMMITS", "DENIALS", "OPERATIONS/S", "OTHER REPLICAS (LAG)", "");
+        var table = new Table(
+                "GROUP",
+                "LEADER",
+                "SHARES",
+                "OBJECTS",
+                "COMMITS",
+                "DENIALS",
+                "OPERATIONS/S",
+                "OTHER REPLICAS (LAG)",
+                "");
         List<Long> loads = status.balance().operationsPerSecond();
         for (GroupStatus group : status.groups()) {
             boolean counted = group.group() != Directory.GROUP && group.leader() != 0;
@@ -101,7 +110,7 @@ final class StatusText {
                     counted ? group.objects() : "-",
                     counted ? group.commits() : "-",
                     counted ? group.denials() : "-",
-counted && group.group() <= loads.size() ? loads.get(group.group() - 1) : "-",
+                    counted && group.group() <= loads.size() ? loads.get(group.group() - 1) : "-",
                     others.isEmpty() ? "-" : others,
                     remark(group));
         }
@@ -130,7 +139,7 @@ counted && group.group() <= loads.size() ? loads.get(group.group() - 1) : "-",
                 .forEach(move -> table.add(
                         move.share(), move.from(), move.to() + (move.callingOff() ? " (being called off)" : "")));
         return table;
-}
+    }
 
     private static String balance(ClusterStatus.Balance balance) {
         var steps = new Table("AGO", "STEP OF PLACEMENT");

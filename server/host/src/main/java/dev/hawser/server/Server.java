@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.placement.Placer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -32,6 +31,7 @@ import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.LocalReplicas;
+import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.placement.SlowLeaders;
 import java.io.IOException;
@@ -233,7 +233,14 @@ public final class Server {
             return;
         }
         var mailbox = new ServerMailbox(
-                paths, control.slowLeaders(), placer, heartbeats, control.client(), deletions, survey, this::forceRejoin);
+                paths,
+                control.slowLeaders(),
+                placer,
+                heartbeats,
+                control.client(),
+                deletions,
+                survey,
+                this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         if (replicas != null) {
             control.copy().onSaved(directory -> replicas.reconcile());
@@ -335,7 +342,7 @@ public final class Server {
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 placement,
-gatewayReport.orElse(null)));
+                                gatewayReport.orElse(null)));
     }
 
     private void fallSilent() {

@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.placement.Placer;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
@@ -8,6 +7,7 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.SlowLeaders;
 import java.util.function.IntConsumer;
 
@@ -15,7 +15,7 @@ import java.util.function.IntConsumer;
 record ServerMailbox(
         Paths paths,
         SlowLeaders slowLeaders,
-Placer placer,
+        Placer placer,
         Heartbeats heartbeats,
         DirectoryClient client,
         Deletions deletions,

@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
@@ -14,6 +13,7 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.placement.Control;
@@ -81,9 +81,9 @@ record Tenants(
         @Override
         public List<ShareEntry> pursueMoves(Shares shares) {
             return store.pursueMoves(shares);
-}
+        }
 
-@Override
+        @Override
         public @Nullable Load takeLoad(long periodMicros) {
             return store.takeLoad(periodMicros);
         }

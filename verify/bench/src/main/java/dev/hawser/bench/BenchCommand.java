@@ -130,8 +130,9 @@ public final class BenchCommand implements Callable<Integer> {
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(
                                 plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log)
-                        .withBalancing(!noBalance).withMoreStores(() -> local.addTheRest(cluster))
-.withFloor(Responders.startFor(cluster))
+                        .withBalancing(!noBalance)
+                        .withMoreStores(() -> local.addTheRest(cluster))
+                        .withFloor(Responders.startFor(cluster))
                         .withStagesFrom(cluster.servers().stream()
                                 .map(ServerProcess::monitor)
                                 .toList());
@@ -146,9 +147,10 @@ public final class BenchCommand implements Callable<Integer> {
         }
         var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
         var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
-        part.withBalancing(!noBalance).withStagesFrom(remote.monitors.stream()
-                .map(address -> URI.create("http://" + address))
-                .toList());
+        part.withBalancing(!noBalance)
+                .withStagesFrom(remote.monitors.stream()
+                        .map(address -> URI.create("http://" + address))
+                        .toList());
         if (remote.floorPort != null) {
             part.withFloor(Responders.onPort(remote.floorPort));
         }

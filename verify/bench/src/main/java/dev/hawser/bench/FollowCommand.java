@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
             "Print a line as the run with this --run reaches each stage: 'warming', 'measuring', 'measured', 'drained'"
                     + " and 'finished'.",
             "If it has a fault that strikes servers, 'strike IDS' and 'restore IDS' say when that is due, and to which.",
-"With add-stores, 'grow' says when the other stores are due."
+            "With add-stores, 'grow' says when the other stores are due."
         })
 final class FollowCommand implements Callable<Integer> {
     @Mixin

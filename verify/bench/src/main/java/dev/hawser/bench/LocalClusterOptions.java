@@ -19,7 +19,10 @@ final class LocalClusterOptions {
         SPREAD
     }
 
-    @Option(names = "--servers", paramLabel = "N", description = "Store servers, or 0 for 3, and 6 to lose a group or to add half.")
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description = "Store servers, or 0 for 3, and 6 to lose a group or to add half.")
     private int servers;
 
     @Option(names = "--gateways", paramLabel = "N", description = "Gateways apart from the stores.")
@@ -76,7 +79,8 @@ final class LocalClusterOptions {
     }
 
     LocalCluster start(WarmHeaps heaps) {
-        ClusterPlan plan = ClusterPlan.servers(servers - lateStores).gateways(gateways).warmedUp();
+        ClusterPlan plan =
+                ClusterPlan.servers(servers - lateStores).gateways(gateways).warmedUp();
         heaps.applyTo(plan);
         plan.jvmOptions(jvmOptions.toArray(String[]::new));
         if (replicas != null) {

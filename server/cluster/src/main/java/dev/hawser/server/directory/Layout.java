@@ -145,7 +145,8 @@ public record Layout(int replicas, boolean balancing, List<ServerEntry> servers,
     }
 
     static Layout read(ByteReader in) {
-        var layout = new Layout(in.readInt(), in.readBoolean(), in.readList(ServerEntry::read), in.readList(GroupEntry::read));
+        var layout = new Layout(
+                in.readInt(), in.readBoolean(), in.readList(ServerEntry::read), in.readList(GroupEntry::read));
         ByteReader.require(layout.groupCount() >= 1, "a cluster has groups");
         return layout;
     }

@@ -1,6 +1,5 @@
 package dev.hawser.server.peers;
 
-import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
@@ -8,6 +7,7 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.memory.Heap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

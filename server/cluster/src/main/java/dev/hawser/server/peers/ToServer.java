@@ -1,6 +1,5 @@
 package dev.hawser.server.peers;
 
-import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -8,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.Heap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -149,8 +149,8 @@ public sealed interface ToServer extends Message {
         @Override
         public void write(ByteWriter out) {
             load.write(out.writeByte(11));
-}
-}
+        }
+    }
 
     /** Answers {@code ToGroup.Delete}. */
     record Dropped(int share) implements ToServer {

@@ -2,12 +2,12 @@ package dev.hawser.server.peers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.memory.Heap;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -1,10 +1,10 @@
 package dev.hawser.server.admin;
 
-import dev.hawser.server.placement.Placer;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.placement.Placer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

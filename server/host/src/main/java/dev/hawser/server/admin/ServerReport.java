@@ -1,8 +1,8 @@
 package dev.hawser.server.admin;
 
-import dev.hawser.server.placement.Placer;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,5 +23,5 @@ public record ServerReport(
         boolean diskHangs,
         Heap.Report heap,
         List<ReplicaReport> replicas,
-Placer.Report placement,
+        Placer.Report placement,
         @Nullable GatewayReport gateway) {}

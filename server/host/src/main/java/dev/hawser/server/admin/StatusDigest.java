@@ -1,9 +1,5 @@
 package dev.hawser.server.admin;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Set;
-import dev.hawser.server.placement.Placer;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
 import dev.hawser.server.admin.ClusterStatus.HotObject;
@@ -18,14 +14,18 @@ import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.Planner;
 import dev.hawser.server.store.GroupReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one status of the directory and the servers' replies. */

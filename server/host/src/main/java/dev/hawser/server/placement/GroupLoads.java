@@ -42,7 +42,8 @@ final class GroupLoads {
         shares = directory.shares();
         loads = new double[directory.layout().groupCount() + 1];
         double[] fixed = new double[loads.length];
-        groupsByNode = traffic.nodes().stream().mapToInt(node -> groupOf(node.share)).toArray();
+        groupsByNode =
+                traffic.nodes().stream().mapToInt(node -> groupOf(node.share)).toArray();
         for (Traffic.Node node : traffic.nodes()) {
             int group = groupsByNode[node.index];
             double across = tieOf(node, other -> other != group && other != 0) / 2;
@@ -54,7 +55,9 @@ final class GroupLoads {
             }
         }
         hotShares.stream().map(this::groupOf).filter(group -> group != 0).forEach(hotGroups::add);
-        room = hotGroups.isEmpty() ? 0 : ROOM_FOR_HOT_SHARES * Arrays.stream(loads).skip(1).sum() / hotGroups.size();
+        room = hotGroups.isEmpty()
+                ? 0
+                : ROOM_FOR_HOT_SHARES * Arrays.stream(loads).skip(1).sum() / hotGroups.size();
         for (int group = 1; group < loads.length; group++) {
             evenGroups.add(group);
         }

@@ -40,7 +40,12 @@ public final class LocalReplicas {
     private boolean stopping;
 
     public LocalReplicas(
-            Control control, Placer placer, ReplicaHost host, Tenant.Factory tenants, Meters meters, List<Loop> storeLoops) {
+            Control control,
+            Placer placer,
+            ReplicaHost host,
+            Tenant.Factory tenants,
+            Meters meters,
+            List<Loop> storeLoops) {
         this.control = control;
         this.placer = placer;
         this.host = host;

@@ -1,9 +1,8 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.server.directory.Founding;
-import java.util.Set;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -87,8 +87,9 @@ public final class Planner {
             return Optional.empty();
         }
         var whole = new GroupLoads(demand.whole(), directory, demand.hotShares());
-        Optional<Step> transfer =
-                new Transfers(directory, demand, whole, thirds, group -> health.takesShares(layout.group(group))).next();
+        Optional<Step> transfer = new Transfers(
+                        directory, demand, whole, thirds, group -> health.takesShares(layout.group(group)))
+                .next();
         var planner = new Planner(layout, health);
         if (transfer.isPresent() || !demand.isComplete() || !planner.isCalm()) {
             return transfer;
@@ -104,12 +105,13 @@ public final class Planner {
      * A possible move, and what it gains. Among equals, one that moves a follower spares its group a hand-over. And the groups take turns,
      * or new servers would take some groups whole, and share no load with the old ones.
      */
-    private record Option(Command.Move move, boolean vacates, int zoneGain, int countGap, boolean keepsLeader, int earlierMoves) {
+    private record Option(
+            Command.Move move, boolean vacates, int zoneGain, int countGap, boolean keepsLeader, int earlierMoves) {
         static final Comparator<Option> WORTH = Comparator.comparing(Option::vacates)
                 .thenComparingInt(Option::zoneGain)
                 .thenComparingInt(Option::countGap)
                 .thenComparing(Option::keepsLeader)
-.thenComparingInt(option -> -option.earlierMoves);
+                .thenComparingInt(option -> -option.earlierMoves);
 
         boolean gains() {
             return vacates || zoneGain > 0 || (zoneGain == 0 && countGap >= 2);
@@ -170,7 +172,7 @@ public final class Planner {
                         zoneGain,
                         countGap,
                         from != group.preferredLeader(),
-group.move()));
+                        group.move()));
             }
         }
     }
@@ -183,7 +185,8 @@ group.move()));
                     && (!activeStores.contains(preferred)
                             || !group.wanted().contains(preferred)
                             || isSlow.test(preferred))) {
-                String reason = "server %d %s".formatted(preferred, isSlow.test(preferred) ? "is slow" : "is giving it up");
+                String reason =
+                        "server %d %s".formatted(preferred, isSlow.test(preferred) ? "is slow" : "is giving it up");
                 return Optional.of(prefer(group, idlest.get(), reason));
             }
         }
@@ -206,7 +209,8 @@ group.move()));
                 }
                 for (int candidate : candidates(group)) {
                     if (leadersOn(busy) - leadersOn(candidate) >= 2) {
-                        return Optional.of(prefer(group, candidate, "server %d leads more than its part".formatted(busy)));
+                        return Optional.of(
+                                prefer(group, candidate, "server %d leads more than its part".formatted(busy)));
                     } else if (!reached.contains(candidate)) {
                         reached.add(candidate);
                     }
@@ -247,7 +251,7 @@ group.move()));
             }
         }
         return trades.stream()
-.filter(trade -> trade.relief > LEAST_RELIEF)
+                .filter(trade -> trade.relief > LEAST_RELIEF)
                 .max(Comparator.comparingDouble(trade -> trade.relief / trade.handovers.size()))
                 .map(trade -> {
                     List<Command> commands =
@@ -275,7 +279,9 @@ group.move()));
     }
 
     private boolean mayPassReplica(GroupEntry group, int from, int to) {
-        if (group.preferredLeader() == from || !group.wanted().contains(from) || group.wanted().contains(to)) {
+        if (group.preferredLeader() == from
+                || !group.wanted().contains(from)
+                || group.wanted().contains(to)) {
             return false;
         }
         List<Integer> staying =
@@ -289,7 +295,8 @@ group.move()));
         double least = Double.POSITIVE_INFINITY;
         for (int i = 0; i < thirds.size(); i++) {
             StoreLoads loads = thirds.get(i);
-            double passed = handovers.get(0).costs.get(i) - (handovers.size() > 1 ? handovers.get(1).costs.get(i) : 0);
+            double passed = handovers.get(0).costs.get(i)
+                    - (handovers.size() > 1 ? handovers.get(1).costs.get(i) : 0);
             double relief = Math.min(passed, loads.of(busy) - loads.of(idle) - passed);
             least = Math.min(least, relief / loads.mean());
         }
@@ -300,7 +307,8 @@ group.move()));
     private Optional<Step> nextGrowth(List<StoreLoads> thirds) {
         int stores = activeStores.size();
         int wanted = Math.min(Founding.MAX_GROUPS, (layout.groupCount() + stores - 1) / stores * stores);
-        boolean uneven = layout.groupCount() < stores || thirds.stream().allMatch(loads -> loads.unevenness() > GROWTH_THRESHOLD);
+        boolean uneven = layout.groupCount() < stores
+                || thirds.stream().allMatch(loads -> loads.unevenness() > GROWTH_THRESHOLD);
         boolean mayGrow = wanted > layout.groupCount() && wanted <= 2 * stores && stores >= layout.replicas();
         return uneven && mayGrow && activeStores.stream().noneMatch(isSlow::test)
                 ? Optional.of(Step.of(

@@ -1,6 +1,5 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
@@ -12,6 +11,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import java.util.HashSet;
 import java.util.List;

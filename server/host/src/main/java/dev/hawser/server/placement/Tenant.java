@@ -1,12 +1,12 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.peers.Load;
 import dev.hawser.server.store.GroupReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public interface Tenant {
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
     default List<ShareEntry> pursueMoves(Shares shares) {
         return List.of();
-}
+    }
 
     /** Returns the load that a store has measured as the leader, once in each period, and otherwise null. */
     default @Nullable Load takeLoad(long periodMicros) {

@@ -7,11 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -127,10 +125,9 @@ final class Transfers {
 
     /** Tries shares one after another, and returns as many of the first as gain most. */
     private Optional<Transfer> grow(int from, int to) {
-        Set<Integer> candidates =
-                loads.sharesOf(from).stream()
-                        .filter(share -> isMovable(share) && !demand.hotShares().contains(share))
-                        .collect(Collectors.toCollection(TreeSet::new));
+        Set<Integer> candidates = loads.sharesOf(from).stream()
+                .filter(share -> isMovable(share) && !demand.hotShares().contains(share))
+                .collect(Collectors.toCollection(TreeSet::new));
         double before = badness(loads, level);
         List<Integer> tried = new ArrayList<>();
         Transfer best = null;
@@ -188,7 +185,8 @@ final class Transfers {
             double gain = badness - badness(witness, itsLevel);
             double evened = (unevenness - witness.unevenness()) / (itsLevel * itsLevel);
             transfer.shares.forEach(share -> witness.move(share, transfer.from));
-            // The shares were picked for their ties, so a small saving across groups may be mere luck, and does not count.
+            // The shares were picked for their ties, so a small saving across groups may be mere luck, and does not
+            // count.
             if (!(saves ? gain > 0 : Math.min(gain, evened) > LEAST_GAIN)) {
                 return false;
             }

@@ -103,7 +103,7 @@ class BalanceByLoadTest {
     @Test
     void chanceTiesMoveNothingWhereSharesHaveNoNeighbours() {
         var cluster = new ModelCluster(3, 6, 120, zipf(120, 0, 1, 0));
-cluster.runSeconds(60);
+        cluster.runSeconds(60);
 
         assertThat(cluster.runSeconds(150)).isZero();
     }
@@ -167,12 +167,15 @@ cluster.runSeconds(60);
     @Test
     void burstsThatPassFromGroupToGroupAreNotChased() {
         var cluster = new ModelCluster(6, 6, 200, evenly(0, 200));
-cluster.runSeconds(60);
+        cluster.runSeconds(60);
 
         for (int burst = 0; burst < 12; burst++) {
             int group = 1 + burst % 6;
-            int[] busy = IntStream.range(0, 200).filter(share -> cluster.groupOf(share) == group).toArray();
-            cluster.setWorkload(mix(evenly(0, 200), 0.5, random -> new Use(List.of(busy[random.nextInt(busy.length)]), 4)));
+            int[] busy = IntStream.range(0, 200)
+                    .filter(share -> cluster.groupOf(share) == group)
+                    .toArray();
+            cluster.setWorkload(mix(
+                    evenly(0, 200), 0.5, random -> new Use(List.of(busy[random.nextInt(busy.length)]), 4)));
             assertThat(cluster.runSeconds(15)).isZero();
         }
     }

@@ -2,9 +2,9 @@ package dev.hawser.server.placement;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
@@ -66,10 +66,11 @@ final class ModelCluster {
         state = new DirectoryState(Directory.founded(new Founding(1, members, 3, groupCount)), 0);
         List<String> names =
                 IntStream.range(0, shares).mapToObj(share -> "s/" + share).toList();
-        apply(new Command.CreateShares(names, false));
+        apply(new Command.CreateShares(names, 0, List.of()));
         ids = names.stream()
-                .mapToInt(name ->
-                        Objects.requireNonNull(state.directory().shares().get(name)).id())
+                .mapToInt(name -> Objects.requireNonNull(
+                                state.directory().shares().get(name))
+                        .id())
                 .toArray();
         locateShares();
     }
@@ -101,7 +102,7 @@ final class ModelCluster {
             plan().ifPresent(step -> {
                 steps.add(step.description());
                 step.commands().forEach(this::apply);
-locateShares();
+                locateShares();
             });
         }
         return steps.size() - before;
@@ -147,7 +148,8 @@ locateShares();
 
     private void locateShares() {
         groups = Arrays.stream(ids)
-                .map(id -> Objects.requireNonNull(state.directory().shares().get(id)).group())
+                .map(id -> Objects.requireNonNull(state.directory().shares().get(id))
+                        .group())
                 .toArray();
     }
 
@@ -164,8 +166,8 @@ locateShares();
             if (random.nextDouble() > kept[use.shares.get(0)]) {
                 continue;
             }
-            groupsOf(use).forEach(group -> Objects.requireNonNull(meters.get(group))
-                    .count(partOf(use, group)));
+            groupsOf(use)
+                    .forEach(group -> Objects.requireNonNull(meters.get(group)).count(partOf(use, group)));
         }
         hotShares.forEach(
                 share -> Objects.requireNonNull(meters.get(groupOf(share))).noteHot(ids[share]));
@@ -196,7 +198,8 @@ locateShares();
         var health = new Planner.Health(all, all, Set.of(), roomy);
         return Planner.next(layout(), health)
                 .or(() -> history.areAllKnown(layout().groupCount(), nowMicros)
-                        ? Planner.next(state.directory(), health, history.demand().get(), SETTINGS)
+                        ? Planner.next(
+                                state.directory(), health, history.demand().get(), SETTINGS)
                         : Optional.empty());
     }
 

@@ -49,7 +49,8 @@ final class Workloads {
         return random -> {
             int one = pick.apply(random);
             int other = pick.apply(random);
-            return new Use(one != other && random.nextDouble() < fractionWithTwo ? List.of(one, other) : List.of(one), 4);
+            return new Use(
+                    one != other && random.nextDouble() < fractionWithTwo ? List.of(one, other) : List.of(one), 4);
         };
     }
 

@@ -2,7 +2,6 @@ package dev.hawser.server.store;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -17,6 +16,7 @@ import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;

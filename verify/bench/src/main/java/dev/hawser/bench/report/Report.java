@@ -1,6 +1,5 @@
 package dev.hawser.bench.report;
 
-import dev.hawser.bench.measure.StoreCores;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
@@ -11,6 +10,7 @@ import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.FloorSample;
 import dev.hawser.bench.measure.Latencies;
 import dev.hawser.bench.measure.Measurements;
+import dev.hawser.bench.measure.StoreCores;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.run.PartResult;
 import java.util.Collection;

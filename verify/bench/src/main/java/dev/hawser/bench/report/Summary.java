@@ -169,12 +169,18 @@ public final class Summary {
             out.printf("%n%11s%12s  cores of each store (* leads the hot share)%n", "from second", "furthest");
         }
         for (JsonNode span : json.path("stores")) {
-            out.printf(Locale.ROOT, "%11.0f%11.0f%%", span.path("fromSecond").asDouble(), 100 * span.path("unevenness").asDouble());
-            span.path("cores").properties().forEach(store -> out.printf(
+            out.printf(
                     Locale.ROOT,
-                    "%6.2f%s",
-                    store.getValue().asDouble(),
-                    store.getKey().equals(span.path("hotLeader").asText()) ? "*" : " "));
+                    "%11.0f%11.0f%%",
+                    span.path("fromSecond").asDouble(),
+                    100 * span.path("unevenness").asDouble());
+            span.path("cores")
+                    .properties()
+                    .forEach(store -> out.printf(
+                            Locale.ROOT,
+                            "%6.2f%s",
+                            store.getValue().asDouble(),
+                            store.getKey().equals(span.path("hotLeader").asText()) ? "*" : " "));
             out.println();
         }
     }

@@ -49,7 +49,8 @@ record Growth(Hawser hawser, Workload workload, Timetable timetable, Measurement
                     && server.path("roles")
                             .valueStream()
                             .anyMatch(role -> role.asText().equals("store"))) {
-                cpuMicros.put(server.path("id").asInt(), server.path("cpuMicros").asLong());
+                cpuMicros.put(
+                        server.path("id").asInt(), server.path("cpuMicros").asLong());
             }
         }
         var reading = new Reading(System.nanoTime(), cpuMicros);

@@ -139,7 +139,8 @@ public final class Part {
                                     .cause(isFirst());
                         } else if (fault == Plan.Fault.ADD_STORES) {
                             if (isFirst()) {
-                                new Growth(hawser, plan.workload(), timetable, measurements, audience).cause(moreStores);
+                                new Growth(hawser, plan.workload(), timetable, measurements, audience)
+                                        .cause(moreStores);
                             }
                         } else if (fault != null) {
                             new Faults(timetable, drivers, local, measurements, audience).cause(fault);

@@ -1,7 +1,7 @@
 package dev.hawser.simulation.acts;
 
-import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.faults.Mover;
 import dev.hawser.simulation.faults.Nemesis;

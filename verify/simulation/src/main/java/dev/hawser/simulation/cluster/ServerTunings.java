@@ -1,12 +1,12 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
+import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.world.Dice;
 
@@ -24,7 +24,7 @@ final class ServerTunings {
                 .withReplication(drawReplication(usual.replication(), silence, dice))
                 .withStore(drawStore(usual.store(), dice))
                 .withGateway(drawGateway(usual.gateway(), dice))
-.withBalance(new BalanceSettings(anyTime(dice), dice.scaled(1, 100_000)));
+                .withBalance(new BalanceSettings(anyTime(dice), dice.scaled(1, 100_000)));
     }
 
     /** The order of the thresholds leaves the period of probes little freedom beside the tick. */

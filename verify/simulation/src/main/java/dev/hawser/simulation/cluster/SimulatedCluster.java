@@ -1,12 +1,12 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.connection.ConnectionTuning;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.directory.Founding;
+import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Links;
 import dev.hawser.simulation.world.Meshes;

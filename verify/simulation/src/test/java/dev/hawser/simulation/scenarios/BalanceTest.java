@@ -38,9 +38,11 @@ class BalanceTest {
     void everyCommitIsThereOnce() throws OutcomeUnknownException {
         writers.forEach(Writer::stop);
         story.passMillis(2_000);
-        long counted = story.await(console.hawser().transactAsync(tx -> shares.stream()
-                        .mapToLong(share -> console.share(share).counter("n").get(tx))
-                        .sum()))
+        long counted = story.await(console.hawser()
+                        .transactAsync(tx -> shares.stream()
+                                .mapToLong(share ->
+                                        console.share(share).counter("n").get(tx))
+                                .sum()))
                 .orThrow();
         assertThat(counted)
                 .isEqualTo(writers.stream().mapToInt(writer -> writer.commits).sum());

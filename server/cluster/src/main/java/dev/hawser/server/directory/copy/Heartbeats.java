@@ -1,11 +1,11 @@
 package dev.hawser.server.directory.copy;
 
-import dev.hawser.server.memory.Heap;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;

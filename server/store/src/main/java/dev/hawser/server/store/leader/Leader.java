@@ -1,7 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
@@ -10,6 +8,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One term of leading a group: it hands each message to the part whose job it is, and keeps those parts' time. */
 public final class Leader {
@@ -91,7 +91,8 @@ public final class Leader {
         copies = new Copies(context, state, tail);
         departures = new Departures(context, state.moves(), batcher, copies);
         arrivals = new Arrivals(context, state.moves(), batcher);
-        meter = new LoadMeter(context.group(), context.roster()::groupCount, context.loop().random(), context.nowMicros());
+        meter = new LoadMeter(
+                context.group(), context.roster()::groupCount, context.loop().random(), context.nowMicros());
         moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals);
         admission = new Admission(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);

@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import java.util.function.IntSupplier;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.Write;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /**
