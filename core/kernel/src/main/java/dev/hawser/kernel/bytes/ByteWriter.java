@@ -186,7 +186,9 @@ public final class ByteWriter {
     /** Makes room for so many more bytes, which spares growing step by step. */
     public void reserve(int length) {
         if (array.length - size < length) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
+            // A huge field is mostly followed by a few small ones, which must not double the array again.
+            int roomy = Math.addExact(Math.addExact(size, length), length > MAX_KEPT_BYTES ? FIRST_BYTES : 0);
+            array = Arrays.copyOf(array, Math.max(roomy, array.length * 2));
         }
     }
 }

@@ -18,6 +18,14 @@ class ByteWriterTest {
     }
 
     @Test
+    void aSmallFieldAfterAHugeOneDoesNotCopyItAgain() {
+        var out = new ByteWriter().writeBytes(new byte[1 << 20]);
+        byte[] before = out.array();
+
+        assertThat(out.writeLong(1).array()).isSameAs(before);
+    }
+
+    @Test
     void aListThatIsPassedOnIsWrittenAsItCameAndWithoutItsNeighbours() {
         var in = new ByteReader(new byte[] {9, 2, 5, 6, 9});
         in.readByte();

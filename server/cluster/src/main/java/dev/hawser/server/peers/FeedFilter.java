@@ -19,21 +19,25 @@ public record FeedFilter(long number, List<Integer> shares) {
         return shares.isEmpty() || Collections.binarySearch(shares, share) >= 0;
     }
 
-    /** Returns those of a feed's entries that pass. */
+    /** Returns those of a feed's entries that pass. If all do, they are not copied. */
     public Slice applyTo(byte[] entries) {
         if (shares.isEmpty()) {
             return Slice.of(entries);
         }
         var passed = new ByteWriter(0);
+        int runStart = 0;
         for (var in = new ByteReader(entries); in.hasMore(); ) {
             int start = in.position();
             int share = in.readInt();
             LogEntry.read(in);
-            if (passes(share)) {
-                passed.writeRaw(entries, start, in.position() - start);
+            if (!passes(share)) {
+                passed.writeRaw(entries, runStart, start - runStart);
+                runStart = in.position();
             }
         }
-        return passed.toSlice();
+        return runStart == 0
+                ? Slice.of(entries)
+                : passed.writeRaw(entries, runStart, entries.length - runStart).toSlice();
     }
 
     void write(ByteWriter out) {
