@@ -353,7 +353,7 @@ public final class Server {
     private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {
         Loop log = diskWatch.watch(world.loop(LOG_LOOP));
         Loop checkpoints = diskWatch.watch(world.loop("disk-checkpoints"));
-        return Replication.open(world.disk(), world.mesh(), log, checkpoints, settings.replication(), failure -> {
+        return Replication.open(world.disk(), world.mesh(), log, checkpoints, loop, settings.replication(), failure -> {
             LOG.error("The disk has failed, so this server's replicas have stopped. Mend it, and restart", failure);
             logFailure = failure.toString();
         });

@@ -18,6 +18,7 @@ public final class Replication {
      *
      * @param walLoop does nothing but write and sync the log
      * @param backgroundLoop reads and writes checkpoints
+     * @param keepAliveLoop sends signs of life for replicas whose own loops are busy, so it must have only short tasks
      * @param onDiskFailure hears once, on any loop, that the disk is full or broken; all replicas then stop
      * @throws IOException if the disk cannot be read, or the only copy of a group's log is damaged, in which case the
      *     log is left as it was
@@ -27,9 +28,10 @@ public final class Replication {
             Mesh mesh,
             Loop walLoop,
             Loop backgroundLoop,
+            Loop keepAliveLoop,
             ReplicationSettings settings,
             Consumer<Throwable> onDiskFailure)
             throws IOException {
-        return Host.open(new GuardedDisk(disk, onDiskFailure), mesh, walLoop, backgroundLoop, settings);
+        return Host.open(new GuardedDisk(disk, onDiskFailure), mesh, walLoop, backgroundLoop, keepAliveLoop, settings);
     }
 }

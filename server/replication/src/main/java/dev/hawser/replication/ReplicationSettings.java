@@ -42,6 +42,16 @@ public record ReplicationSettings(
         return defaults().withSizes(8 << 10, 512).withCheckpointsAfter(16 << 10, 100);
     }
 
+    /** Returns how often a replica looks at its timers. */
+    public long tickMicros() {
+        return heartbeatMicros / 2;
+    }
+
+    /** Returns how long a leader's disk or loop may stand still before another replica should lead. */
+    public long stuckMicros() {
+        return 5 * electionTimeoutMicros;
+    }
+
     /** Returns how long a replica applies entries before it lets its loop do other work. */
     public long applySliceMicros() {
         return heartbeatMicros / 20;

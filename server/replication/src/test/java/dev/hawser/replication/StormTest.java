@@ -21,6 +21,11 @@ class StormTest {
         runSeeds(seed -> new Storm(seed).focused());
     }
 
+    @Test
+    void noConfirmedCommandIsLostWhileBusyReplicasAreKeptAlive() {
+        runSeeds(seed -> new Storm(seed).withKeepAliveLoops());
+    }
+
     private static void runSeeds(LongFunction<Storm> storms) {
         long first = Long.getLong("storm.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))

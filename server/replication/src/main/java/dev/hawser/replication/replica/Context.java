@@ -81,10 +81,6 @@ final class Context {
         mayBeNew = true;
     }
 
-    long tickMicros() {
-        return settings.heartbeatMicros() / 2;
-    }
-
     /** Returns the time that this replica has been able to listen. Its own pauses are not the others' silence. */
     long listenedMicros() {
         return listenedMicros;
@@ -92,7 +88,7 @@ final class Context {
 
     void tick() {
         long now = loop.nowMicros();
-        listenedMicros += Math.min(now - lastTickMicros, 2 * tickMicros());
+        listenedMicros += Math.min(now - lastTickMicros, 2 * settings.tickMicros());
         lastTickMicros = now;
     }
 

@@ -9,6 +9,7 @@ import dev.hawser.replication.raft.Raft;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,6 +240,11 @@ final class Follower {
         }
     }
 
+    /** Returns a beat that the link does not count as sent. */
+    Optional<Message.Beat> spareBeat() {
+        return Optional.ofNullable(request).map(latest -> beatOf(latest, false));
+    }
+
     void readmitIfDue() {
         if (rejoining && incarnation != null && Math.min(ackedIndex, raft.commitIndex()) >= freshIndex) {
             context.send(server, new Message.Readmit(incarnation, freshIndex));
@@ -311,6 +317,10 @@ final class Follower {
 
     private Message.Beat beat(Raft.Request latest, boolean wantsAnswer) {
         toldCommitIndex = Math.max(toldCommitIndex, commitIndexIn(latest));
+        return beatOf(latest, wantsAnswer);
+    }
+
+    private Message.Beat beatOf(Raft.Request latest, boolean wantsAnswer) {
         return new Message.Beat(latest.sequence(), latest.previous(), latest.commitIndex(), openingIndex, wantsAnswer);
     }
 

@@ -75,9 +75,18 @@ public final class Host implements ReplicaHost {
 
     /** See {@link dev.hawser.replication.Replication#open}. */
     public static ReplicaHost open(
-            GuardedDisk disk, Mesh mesh, Loop walLoop, Loop background, ReplicationSettings settings)
+            GuardedDisk disk, Mesh mesh, Loop walLoop, Loop background, Loop keepAliveLoop, ReplicationSettings settings)
             throws IOException {
-        return new Host(disk, mesh, walLoop, background, settings);
+        var host = new Host(disk, mesh, walLoop, background, settings);
+        host.keepAlive(keepAliveLoop);
+        return host;
+    }
+
+    private synchronized void keepAlive(Loop loop) {
+        if (closed == null) {
+            running.values().forEach(replica -> replica.keepAlive().sendIfBusy());
+            loop.schedule(settings.tickMicros(), () -> keepAlive(loop));
+        }
     }
 
     @Override

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as leader: feeds the library commands and answers, and carries its requests to the {@link Follower}s. */
 final class Leadership {
-
-    private static final int STUCK_DISK_TIMEOUTS = 5;
-
     private final Context context;
     private final Raft raft;
     private final Raft.Sender sender;
@@ -137,6 +134,13 @@ final class Leadership {
         return followers.get(server);
     }
 
+    /** Returns a beat for each follower, which {@link KeepAlive} may send later or never. */
+    Map<Integer, Message> spareBeats() {
+        Map<Integer, Message> beats = new TreeMap<>();
+        followers.forEach((server, follower) -> follower.spareBeat().ifPresent(beat -> beats.put(server, beat)));
+        return beats;
+    }
+
     void tick() {
         long patienceMicros = 2 * context.settings.electionTimeoutMicros();
         if (followers.values().stream().anyMatch(follower -> follower.waitsInVain(patienceMicros))) {
@@ -162,7 +166,7 @@ final class Leadership {
         if (context.listenedMicros() >= handoverEndMicros && !raft.isHandingOver()) {
             successor = 0;
         }
-        if (context.listenedMicros() - syncedAtMicros > STUCK_DISK_TIMEOUTS * context.settings.electionTimeoutMicros()
+        if (context.listenedMicros() - syncedAtMicros > context.settings.stuckMicros()
                 && raft.commitIndex() > syncedIndex) {
             // The followers commit without this server's disk only until the window is full.
             raft.members().voters().forEach(this::handOver);

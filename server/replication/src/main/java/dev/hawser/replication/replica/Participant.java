@@ -12,6 +12,7 @@ import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.raft.Raft;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,6 +141,14 @@ final class Participant implements Raft.Sender {
             election.tick();
         }
         receiver.tick();
+    }
+
+    /** Returns what tells each server that waits to hear from this replica that it lives. */
+    Map<Integer, Message> signsOfLife() {
+        if (leadership != null) {
+            return leadership.isOver() ? Map.of() : leadership.spareBeats();
+        }
+        return raft.isLeader() || election.leader() == 0 ? Map.of() : Map.of(election.leader(), new Message.Alive());
     }
 
     void settle() {

@@ -16,6 +16,7 @@ import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.world.Mailbox;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class RaftReplica implements Replica {
     private final CheckpointFiles files;
     private final Runnable onDiscarded;
     private final CheckpointReceiver receiver;
+    private final KeepAlive keepAlive;
     private @Nullable Participant participant;
     private @Nullable Timer ticks;
     private Members founders = new Members(List.of(), List.of());
@@ -49,6 +51,11 @@ final class RaftReplica implements Replica {
         this.files = files;
         this.onDiscarded = onDiscarded;
         this.receiver = new CheckpointReceiver(context, files, machine, this::onDownloaded);
+        this.keepAlive = new KeepAlive(context);
+    }
+
+    KeepAlive keepAlive() {
+        return keepAlive;
     }
 
     Loop loop() {
@@ -63,7 +70,7 @@ final class RaftReplica implements Replica {
         }
         context.afterEachStep(this::settle);
         context.mesh.open(Mailbox.Kind.RAFT, context.group, context.loop, this::receive);
-        ticks = context.loop.every(context.tickMicros(), () -> context.step(this::tick));
+        ticks = context.loop.every(context.settings.tickMicros(), () -> context.step(this::tick));
         if (stored.checkpointIndex() == 0) {
             context.post(() -> resume(founding(), entries));
             return;
@@ -163,6 +170,7 @@ final class RaftReplica implements Replica {
             stop();
         } else if (participant != null) {
             participant.tick();
+            keepAlive.leave(participant.signsOfLife());
             makeRoom(participant);
         }
     }
@@ -269,6 +277,7 @@ final class RaftReplica implements Replica {
             return;
         }
         context.stop();
+        keepAlive.leave(Map.of());
         files.close();
         if (ticks != null) {
             ticks.cancel();

@@ -19,6 +19,7 @@ public final class Cluster {
     private final int founderCount;
     private final List<Node> nodes = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
+    private boolean hasKeepAliveLoops;
 
     /** Makes servers 1 to {@code servers}, not started yet, of which the first few found each group. */
     public Cluster(long seed, int servers, int founderCount, int groups, ReplicationSettings settings) {
@@ -33,6 +34,16 @@ public final class Cluster {
     /** Returns a running group with tiny settings, which server 1 leads. */
     public static Cluster of(int replicas) {
         return new Cluster(1, replicas, replicas, 1, ReplicationSettings.tiny()).start();
+    }
+
+    /** Makes a pause of a node's loop stand for a long task, during which it is kept alive, and not for a pause of its server. */
+    public Cluster withKeepAliveLoops() {
+        hasKeepAliveLoops = true;
+        return this;
+    }
+
+    boolean hasKeepAliveLoops() {
+        return hasKeepAliveLoops;
     }
 
     public Cluster start() {

@@ -22,12 +22,13 @@ public final class Node {
     private FakeLoop loop;
     private FakeLoop walLoop;
     private FakeLoop backgroundLoop;
+    private FakeLoop keepAliveLoop;
     private @Nullable ReplicaHost host;
 
     Node(int id, Cluster cluster) {
         this.id = id;
         this.cluster = cluster;
-        loop = walLoop = backgroundLoop = new FakeLoop(cluster.scheduler());
+        loop = walLoop = backgroundLoop = keepAliveLoop = new FakeLoop(cluster.scheduler());
     }
 
     public int id() {
@@ -52,6 +53,10 @@ public final class Node {
 
     public FakeLoop backgroundLoop() {
         return backgroundLoop;
+    }
+
+    public FakeLoop keepAliveLoop() {
+        return keepAliveLoop;
     }
 
     public ReplicaHost host() {
@@ -88,9 +93,10 @@ public final class Node {
         walLoop.delayEachTask(300);
         backgroundLoop = new FakeLoop(cluster.scheduler());
         backgroundLoop.delayEachTask(300);
+        keepAliveLoop = cluster.hasKeepAliveLoops() ? new FakeLoop(cluster.scheduler()) : loop;
         try {
             host = Replication.open(
-                    disk, cluster.network().meshOf(id), walLoop, backgroundLoop, cluster.settings(), diskFailures::add);
+                    disk, cluster.network().meshOf(id), walLoop, backgroundLoop, keepAliveLoop, cluster.settings(), diskFailures::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -111,7 +117,7 @@ public final class Node {
 
     public void crash() {
         host = null;
-        List.of(loop, walLoop, backgroundLoop).forEach(FakeLoop::kill);
+        List.of(loop, walLoop, backgroundLoop, keepAliveLoop).forEach(FakeLoop::kill);
         disk.crash(cluster.scheduler().random());
     }
 

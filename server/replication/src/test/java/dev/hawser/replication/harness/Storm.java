@@ -56,6 +56,12 @@ public final class Storm {
         return this;
     }
 
+    /** Has busy replicas where other storms have paused servers. */
+    public Storm withKeepAliveLoops() {
+        cluster.withKeepAliveLoops();
+        return this;
+    }
+
     /** Returns a summary that differs if two runs did. */
     public String run() {
         cluster.nodes().forEach(Node::start);
