@@ -39,12 +39,13 @@ final class VoteDelays {
 
     /**
      * Returns how long a group's vote may take before it is chased. The usual delay takes dozens of votes to learn, so
-     * it is also allowed two rounds like this group's own, which show at once when everything has turned slow.
+     * it is also allowed three rounds like this group's own, which show at once when everything has turned slow: one for the batch
+     * ahead of it, one for its own, and one for its way here.
      */
     long patienceMicros(int group, long ownRoundMicros) {
         Usual usual = byGroup.get(group);
         long usualMicros = usual == null ? 0 : 2 * usual.meanMicros + 4 * usual.deviationMicros;
-        long likelyMicros = Math.max(usualMicros, 2 * ownRoundMicros);
+        long likelyMicros = Math.max(usualMicros, 3 * ownRoundMicros);
         return Math.max(leastMicros, Math.min(likelyMicros, mostMicros));
     }
 }
