@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 
 /** A replica that is busy with one long task is told from one that is gone. */
 class KeepAliveTest {
-    private final Cluster cluster = new Cluster(1, 3, 3, 1, ReplicationSettings.tiny()).withKeepAliveLoops().start();
+    private final Cluster cluster = new Cluster(1, 3, 3, 1, ReplicationSettings.tiny())
+            .withKeepAliveLoops()
+            .start();
     private final Node leader = cluster.node(1);
     private final int term = leader.status().term();
 
@@ -58,6 +60,8 @@ class KeepAliveTest {
     }
 
     private long awaitSuccessorMillis() {
-        return cluster.await("a successor", () -> cluster.leader(0).filter(node -> node.id() != 1).isPresent());
+        return cluster.await(
+                "a successor",
+                () -> cluster.leader(0).filter(node -> node.id() != 1).isPresent());
     }
 }

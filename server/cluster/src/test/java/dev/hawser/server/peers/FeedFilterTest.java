@@ -28,7 +28,9 @@ class FeedFilterTest {
 
     private byte[] passed(int... shares) {
         Slice passed = filter.applyTo(entriesOf(shares));
-        return new ByteWriter().writeRaw(passed.array(), passed.offset(), passed.length()).toArray();
+        return new ByteWriter()
+                .writeRaw(passed.array(), passed.offset(), passed.length())
+                .toArray();
     }
 
     private static byte[] entriesOf(int... shares) {

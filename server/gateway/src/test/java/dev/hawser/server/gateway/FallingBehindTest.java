@@ -195,6 +195,28 @@ class FallingBehindTest {
     }
 
     @Test
+    void aBusyLeaderIsNotAskedToSendItsFeedAgain() {
+        scene.process(yard);
+        scene.first.take(ToGroup.Follow.class);
+
+        scene.first.batchMicros = 1_000_000;
+        scene.runMillis(1_500);
+
+        assertThat(scene.first.take(ToGroup.Follow.class)).isNotEmpty().noneMatch(ToGroup.Follow::rewind);
+    }
+
+    @Test
+    void aFeedWhoseLossShowsNoGapIsAskedForAgainWhenTheLeaderAnswers() {
+        scene.process(yard);
+        scene.first.take(ToGroup.Follow.class);
+
+        scene.first.feeding = false;
+        scene.runMillis(500);
+
+        assertThat(scene.first.take(ToGroup.Follow.class)).anyMatch(ToGroup.Follow::rewind);
+    }
+
+    @Test
     void aFeedThatStartsAfreshReplacesTheCopies() {
         ScriptedProcess watcher = scene.process(yard);
         commitUnheard(set("missed", 1));

@@ -75,7 +75,12 @@ public final class Host implements ReplicaHost {
 
     /** See {@link dev.hawser.replication.Replication#open}. */
     public static ReplicaHost open(
-            GuardedDisk disk, Mesh mesh, Loop walLoop, Loop background, Loop keepAliveLoop, ReplicationSettings settings)
+            GuardedDisk disk,
+            Mesh mesh,
+            Loop walLoop,
+            Loop background,
+            Loop keepAliveLoop,
+            ReplicationSettings settings)
             throws IOException {
         var host = new Host(disk, mesh, walLoop, background, settings);
         host.keepAlive(keepAliveLoop);

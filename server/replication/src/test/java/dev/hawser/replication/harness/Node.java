@@ -96,7 +96,13 @@ public final class Node {
         keepAliveLoop = cluster.hasKeepAliveLoops() ? new FakeLoop(cluster.scheduler()) : loop;
         try {
             host = Replication.open(
-                    disk, cluster.network().meshOf(id), walLoop, backgroundLoop, keepAliveLoop, cluster.settings(), diskFailures::add);
+                    disk,
+                    cluster.network().meshOf(id),
+                    walLoop,
+                    backgroundLoop,
+                    keepAliveLoop,
+                    cluster.settings(),
+                    diskFailures::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

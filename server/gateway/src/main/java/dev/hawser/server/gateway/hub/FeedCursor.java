@@ -30,6 +30,7 @@ final class FeedCursor {
     private long index;
     private long unacknowledgedBytes;
     private boolean rewound;
+    private boolean rewindIsDue;
     private int stalledTicks;
     private int stallLimitTicks = FIRST_STALL_TICKS;
 
@@ -61,7 +62,7 @@ final class FeedCursor {
         return started;
     }
 
-    /** Tells whether the feed has stood still for so long that it was asked for again, and has not moved since. */
+    /** Tells whether the feed has stood still for so long that a rewind fell due, and has not moved since. */
     boolean isStalled() {
         return stallLimitTicks > FIRST_STALL_TICKS;
     }
@@ -100,14 +101,23 @@ final class FeedCursor {
         return true;
     }
 
-    /** Each tick's round makes the leader log a batch, so a feed that stands still for a few has lost its end. */
+    /** Each tick's round makes the leader log a batch, so a feed that stands still for a few may have lost its end. */
     void tick() {
         if (++stalledTicks > stallLimitTicks) {
-            // A huge piece may simply be slow, and each rewind sends it once more.
             stallLimitTicks = Math.min(2 * stallLimitTicks, MAX_STALL_TICKS);
+            stalledTicks = 0;
+            rewindIsDue = true;
+        }
+        follow(false);
+    }
+
+    /**
+     * Hears that the leader has answered a round. The answer travels behind the feed, so only now is a feed that stands still known to be
+     * lost. Until then a huge piece may simply be slow, and a rewind would have a busy leader send it once more.
+     */
+    void onLatest() {
+        if (rewindIsDue) {
             rewind();
-        } else {
-            follow(false);
         }
     }
 
@@ -118,6 +128,7 @@ final class FeedCursor {
 
     private void rewind() {
         rewound = true;
+        rewindIsDue = false;
         stalledTicks = 0;
         follow(true);
     }
@@ -125,12 +136,14 @@ final class FeedCursor {
     /** Lets the feed lapse. */
     void stop() {
         started = false;
+        rewindIsDue = false;
         stallLimitTicks = FIRST_STALL_TICKS;
     }
 
     private void moveTo(long next) {
         index = next;
         rewound = false;
+        rewindIsDue = false;
         stalledTicks = 0;
         stallLimitTicks = FIRST_STALL_TICKS;
     }

@@ -320,6 +320,10 @@ final class FollowedGroup {
         return closed.ofShare(share.tap().share());
     }
 
+    void onLatest() {
+        cursor.onLatest();
+    }
+
     void leaderChanged() {
         if (isInUse()) {
             cursor.leaderChanged();

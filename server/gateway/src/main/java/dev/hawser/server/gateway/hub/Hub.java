@@ -185,6 +185,7 @@ public final class Hub {
             progress(latest.group()).answered(latest.round(), latest.time());
             loggedTime = Math.max(loggedTime, latest.time());
             heardFrom(latest.group(), latest.round());
+            group(latest.group()).onLatest();
         } else if (message instanceof Reached reached && hasBegun(reached.round())) {
             heardFrom(reached.group(), reached.round());
         }
