@@ -118,7 +118,7 @@ public final class Server {
             catalog.learn(directory.layout());
         });
 
-        var tenants = new Tenants(
+        var services = new GroupServices(
                 control,
                 courier,
                 clock,
@@ -133,7 +133,7 @@ public final class Server {
                         control,
                         placer,
                         openLogs(settings, world),
-                        tenants,
+                        services,
                         world.meters(),
                         loops(world, "store-", settings.storeLoops()))
                 : null;

@@ -77,8 +77,8 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public int rankOf(ShareEntry share) {
-        return control.copy().shares().rankOf(share.id());
+    public int ordinalOf(ShareEntry share) {
+        return control.copy().shares().ordinalOf(share.id());
     }
 
     @Override

@@ -28,7 +28,7 @@ public interface Catalog extends Roster {
     int shareCount();
 
     /** Returns how many shares come before this one in the order of names, in which numbers count by their value. */
-    int rankOf(ShareEntry share);
+    int ordinalOf(ShareEntry share);
 
     @Nullable
     ShareEntry share(String name);

@@ -41,7 +41,7 @@ public final class Shares {
     private final Tree<ShareEntry> byNaturalKey;
 
     /** By row. They are worked out when first asked for, as most versions are never asked. */
-    private volatile int @Nullable [] ranks;
+    private volatile int @Nullable [] ordinals;
 
     private volatile @Nullable List<ShareEntry> moving;
 
@@ -103,15 +103,15 @@ public final class Shares {
     }
 
     /** Returns how many shares come before this one in the natural order of names. One that is not known here comes last. */
-    public int rankOf(int id) {
-        int[] known = ranks;
+    public int ordinalOf(int id) {
+        int[] known = ordinals;
         if (known == null) {
             known = new int[count()];
             Cursor<ShareEntry> cursor = byNaturalKey.scan(KeyRange.ORDINARY);
-            for (int rank = 0; cursor.next(); rank++) {
-                known[rowOf(cursor.value().id())] = rank;
+            for (int ordinal = 0; cursor.next(); ordinal++) {
+                known[rowOf(cursor.value().id())] = ordinal;
             }
-            ranks = known;
+            ordinals = known;
         }
         int row = rowOf(id);
         return row < 0 ? count() : known[row];
@@ -164,7 +164,7 @@ public final class Shares {
         missing.forEach(Shares::checkName);
         return missing.isEmpty()
                 ? this
-                : with(new Dealer(this, byNaturalKey, generations, groupCount).deal(missing, placement));
+                : with(new ShareAssigner(this, byNaturalKey, generations, groupCount).deal(missing, placement));
     }
 
     /** Replaces the entry that has the same id. */

@@ -34,9 +34,9 @@ class SharesTest {
                     .containsExactlyElementsOf(latest.stream().toList());
             assertThat(updated.deleted()).isEqualTo(latest.deleted());
             assertThat(updated.withPrefix("")).isEqualTo(latest.withPrefix(""));
-            assertThat(updated.stream().map(share -> updated.rankOf(share.id())))
+            assertThat(updated.stream().map(share -> updated.ordinalOf(share.id())))
                     .doesNotHaveDuplicates()
-                    .allMatch(rank -> rank < updated.count());
+                    .allMatch(ordinal -> ordinal < updated.count());
         }
     }
 

@@ -71,7 +71,7 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public int rankOf(ShareEntry share) {
+    public int ordinalOf(ShareEntry share) {
         return share.id() - 1;
     }
 

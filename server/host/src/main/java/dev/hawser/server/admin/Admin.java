@@ -130,15 +130,15 @@ public final class Admin {
     private void forceRejoin(
             Layout layout, @Nullable Integer number, Map<Integer, Survey.Reply> replies, Answer<Object> answer) {
         List<GroupEntry> named = number == null ? layout.groups() : List.of(layout.group(number));
-        List<GroupView> leaderless = named.stream()
-                .map(group -> new GroupView(group, replies))
+        List<SurveyedGroup> leaderless = named.stream()
+                .map(group -> new SurveyedGroup(group, replies))
                 .filter(group -> group.leader() == 0)
                 .toList();
         Refusal.unless(
                 !leaderless.isEmpty(),
                 "there is nothing to force: %s has a leader",
                 number == null ? "every group" : "group " + number);
-        for (GroupView group : leaderless) {
+        for (SurveyedGroup group : leaderless) {
             Refusal.unless(
                     group.isMajorityRunning(),
                     "group %d needs a majority of servers %s to be running, if only with empty disks, and has %s",
@@ -146,7 +146,7 @@ public final class Admin {
                     group.entry.holders(),
                     group.running());
         }
-        for (GroupView group : leaderless) {
+        for (SurveyedGroup group : leaderless) {
             for (int server : group.running()) {
                 var order = new ToServer.ForceRejoin(
                         group.entry.number(), control.paths().runOf(server));

@@ -41,14 +41,14 @@ final class StatusDigest {
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
     private final IntPredicate isSlow;
-    private final List<GroupView> groups;
+    private final List<SurveyedGroup> groups;
 
     StatusDigest(Directory directory, Map<Integer, Survey.Reply> replies, IntPredicate isSlow) {
         this.isSlow = isSlow;
         this.directory = directory;
         this.replies = replies;
         groups = directory.layout().groups().stream()
-                .map(group -> new GroupView(group, replies))
+                .map(group -> new SurveyedGroup(group, replies))
                 .toList();
     }
 
@@ -86,7 +86,7 @@ final class StatusDigest {
         Set<Integer> slow = up.stream().filter(isSlow::test).collect(Collectors.toSet());
         return !discarding
                 && directory.shares().moving().isEmpty()
-                && groups.stream().allMatch(GroupView::isSettled)
+                && groups.stream().allMatch(SurveyedGroup::isSettled)
                 && Planner.next(directory.layout(), new Planner.Health(up, up, slow, up))
                         .isEmpty();
     }
@@ -221,7 +221,7 @@ final class StatusDigest {
 
     private List<CommitInDoubt> inDoubt() {
         List<CommitInDoubt> found = new ArrayList<>();
-        for (GroupView group : groups) {
+        for (SurveyedGroup group : groups) {
             for (GroupReport.InDoubt attempt :
                     group.leadersReport().map(GroupReport::undecided).orElse(List.of())) {
                 found.add(new CommitInDoubt(
@@ -237,7 +237,7 @@ final class StatusDigest {
 
     private List<HotObject> hottest() {
         List<HotObject> found = new ArrayList<>();
-        for (GroupView group : groups) {
+        for (SurveyedGroup group : groups) {
             for (GroupReport.HotObject object :
                     group.leadersReport().map(GroupReport::hottest).orElse(List.of())) {
                 found.add(new HotObject(nameOf(object.share()), object.key(), object.losses(), object.label()));

@@ -14,7 +14,7 @@ final class Lateness {
         this.looksAllowed = looksAllowed;
     }
 
-    /** Takes a steward's next look, and tells whether the replica is in step. */
+    /** Takes a supervisor's next look, and tells whether the replica is in step. */
     boolean look(ReplicaStatus status) {
         committedAtLooks.add(status.committedIndex());
         if (committedAtLooks.size() > looksAllowed + 1) {

@@ -24,7 +24,7 @@ final class LocalReplica {
 
     final SingleFlight discarding = new SingleFlight();
     private final int self;
-    private final CompletableFuture<Steward> steward = new CompletableFuture<>();
+    private final CompletableFuture<ReplicaSupervisor> supervisor = new CompletableFuture<>();
     private final Lateness toLead = new Lateness(IN_STEP_TICKS);
     private final Lateness toCount = new Lateness(ServerSettings.STALL_TICKS);
     private volatile @Nullable ReplicaStatus status;
@@ -32,16 +32,21 @@ final class LocalReplica {
     private volatile boolean farBehind;
 
     LocalReplica(
-            Control control, ReplicaHost host, Tenant.Factory tenants, Meters meters, GroupEntry group, Loop loop) {
+            Control control,
+            ReplicaHost host,
+            GroupService.Factory services,
+            Meters meters,
+            GroupEntry group,
+            Loop loop) {
         this.loop = loop;
         self = control.self();
         meantToLead = group.preferredLeader() == self;
         loop.execute(() -> {
-            Tenant tenant = tenants.create(group, loop);
-            var rounds = new RoundTimer(tenant.machine(), loop, meters);
+            GroupService service = services.create(group, loop);
+            var rounds = new RoundTimer(service.machine(), loop, meters);
             Replica replica = host.start(group.number(), group.founders(), !group.led(), loop, rounds);
-            tenant.start(rounds.timing(replica));
-            steward.complete(new Steward(control, group.number(), loop, tenant, replica, this::onStatus));
+            service.start(rounds.timing(replica));
+            supervisor.complete(new ReplicaSupervisor(control, group.number(), loop, service, replica, this::onStatus));
         });
     }
 
@@ -53,14 +58,14 @@ final class LocalReplica {
     }
 
     /** Runs the task on the replica's loop, where the replica has started by then. */
-    void tell(Consumer<Steward> task) {
-        loop.execute(() -> task.accept(steward.join()));
+    void tell(Consumer<ReplicaSupervisor> task) {
+        loop.execute(() -> task.accept(supervisor.join()));
     }
 
     /** Returns a report, which completes on the replica's loop. */
     CompletableFuture<ReplicaReport> report() {
         var report = new CompletableFuture<ReplicaReport>();
-        tell(steward -> report.complete(steward.report(toCount.overdueIndex())));
+        tell(supervisor -> report.complete(supervisor.report(toCount.overdueIndex())));
         return report;
     }
 

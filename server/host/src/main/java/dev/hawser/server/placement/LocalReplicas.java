@@ -27,7 +27,7 @@ public final class LocalReplicas {
     private final Control control;
     private final Placer placer;
     private final ReplicaHost host;
-    private final Tenant.Factory tenants;
+    private final GroupService.Factory services;
     private final Meters meters;
     private final List<Loop> storeLoops;
     private final Set<Integer> unstartedOnDisk;
@@ -43,13 +43,13 @@ public final class LocalReplicas {
             Control control,
             Placer placer,
             ReplicaHost host,
-            Tenant.Factory tenants,
+            GroupService.Factory services,
             Meters meters,
             List<Loop> storeLoops) {
         this.control = control;
         this.placer = placer;
         this.host = host;
-        this.tenants = tenants;
+        this.services = services;
         this.meters = meters;
         this.storeLoops = storeLoops;
         unstartedOnDisk = new TreeSet<>(host.groupsOnDisk());
@@ -66,7 +66,7 @@ public final class LocalReplicas {
                 .forEach(this::reconcile);
         running.values().stream()
                 .filter(LocalReplica::isLeading)
-                .forEach(replica -> replica.tell(steward -> steward.publishLoad(placer)));
+                .forEach(replica -> replica.tell(supervisor -> supervisor.publishLoad(placer)));
         LocalReplica directoryReplica = running.get(Directory.GROUP);
         placer.proceed(directoryReplica != null && directoryReplica.isLeading());
     }
@@ -80,7 +80,7 @@ public final class LocalReplicas {
                 replica.discarding.run(control.client()::refresh, fresh -> discardIfUnwanted(number, replica, fresh));
             }
         } else if (unstartedOnDisk.remove(number) || holder) {
-            running.put(number, new LocalReplica(control, host, tenants, meters, group, loopFor(group)));
+            running.put(number, new LocalReplica(control, host, services, meters, group, loopFor(group)));
         } else if (group.leaving().contains(control.self())) {
             releasing.run(answer -> control.client().submit(new Command.Release(number, control.self()), answer));
         }
@@ -112,7 +112,7 @@ public final class LocalReplicas {
         LocalReplica replica = running.get(group);
         if (replica != null) {
             LOG.warn("An operator forces this server's replica of group {} to vote", group);
-            replica.tell(Steward::forceRejoin);
+            replica.tell(ReplicaSupervisor::forceRejoin);
         }
     }
 
@@ -124,7 +124,7 @@ public final class LocalReplicas {
     /** Starts handing over every group that this server leads. */
     public void beginStopping() {
         stopping = true;
-        running.values().forEach(replica -> replica.tell(Steward::beginStopping));
+        running.values().forEach(replica -> replica.tell(ReplicaSupervisor::beginStopping));
     }
 
     /** Tells whether this server still leads a group, or is needed in an election, that another server could win. */
@@ -141,8 +141,8 @@ public final class LocalReplicas {
         List<CompletableFuture<Void>> closed = new ArrayList<>();
         for (LocalReplica replica : running.values()) {
             var done = new CompletableFuture<Void>();
-            replica.tell(steward -> {
-                steward.close();
+            replica.tell(supervisor -> {
+                supervisor.close();
                 done.complete(null);
             });
             closed.add(done);
@@ -160,8 +160,8 @@ public final class LocalReplicas {
         LOG.info("Discarding this server's replica of group {}, which has moved", group);
         running.remove(group);
         going.add(group);
-        replica.tell(steward -> {
-            steward.discard();
+        replica.tell(supervisor -> {
+            supervisor.discard();
             control.loop().execute(() -> going.remove(group));
         });
     }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Stands between a tenant and its replica, and times each command from its proposal until it is applied. A leader
+ * Stands between a service and its replica, and times each command from its proposal until it is applied. A leader
  * applies exactly what it proposes, in order, so a queue of times is enough. It belongs to the replica's loop.
  */
 final class RoundTimer implements StateMachine {
@@ -26,7 +26,7 @@ final class RoundTimer implements StateMachine {
         this.meters = meters;
     }
 
-    /** Returns the replica through which the tenant must propose. */
+    /** Returns the replica through which the service must propose. */
     Replica timing(Replica replica) {
         return new Replica() {
             @Override

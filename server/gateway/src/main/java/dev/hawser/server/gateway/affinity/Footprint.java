@@ -12,11 +12,11 @@ import java.util.Arrays;
  */
 public record Footprint(int load, double position, double width) {
     /** Takes the shares' places in the order of names, counted from 0. */
-    public static Footprint of(int[] ranks, int shareCount) {
-        if (ranks.length == 0) {
+    public static Footprint of(int[] ordinals, int shareCount) {
+        if (ordinals.length == 0) {
             return new Footprint(loadOf(0), 0, 1);
         }
-        int[] sorted = ranks.clone();
+        int[] sorted = ordinals.clone();
         Arrays.sort(sorted);
         int quarter = sorted.length / 4;
         int spread = sorted[sorted.length - 1 - quarter] - sorted[quarter] + 1;

@@ -82,8 +82,8 @@ final class Referrals {
     }
 
     private Footprint footprintOf(List<ShareEntry> shares) {
-        int[] ranks = shares.stream().mapToInt(catalog::rankOf).toArray();
-        return Footprint.of(ranks, catalog.shareCount());
+        int[] ordinals = shares.stream().mapToInt(catalog::ordinalOf).toArray();
+        return Footprint.of(ordinals, catalog.shareCount());
     }
 
     /** What is known of one session. */

@@ -55,7 +55,7 @@ public final class Leader {
     private final HotObjects hotObjects = new HotObjects();
     private final HotKeys hotKeys;
     private final LoadMeter meter;
-    private final Admission admission;
+    private final AttemptScheduler scheduler;
     private final Stamps stamps;
     private final Feeds feeds;
     private final Copies copies;
@@ -94,7 +94,8 @@ public final class Leader {
         meter = new LoadMeter(
                 context.group(), context.roster()::groupCount, context.loop().random(), context.nowMicros());
         moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals);
-        admission = new Admission(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
+        scheduler =
+                new AttemptScheduler(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
 
         latestTimes = new LatestTimes(context, state);
@@ -120,7 +121,7 @@ public final class Leader {
     public void stop() {
         stopped = true;
         batcher.stop();
-        admission.stop();
+        scheduler.stop();
         copies.stop();
         onStop.forEach(Runnable::run);
     }
@@ -128,14 +129,14 @@ public final class Leader {
     public void handle(int server, ToGroup message) {
         if (message instanceof ToGroup.Validate validate) {
             meter.count(validate.attempt());
-            admission.onValidate(lane(server, validate.lane()), validate);
+            scheduler.onValidate(lane(server, validate.lane()), validate);
             recheckSoon();
         } else if (message instanceof ToGroup.Detour detour) {
             exchange.onDetour(detour);
-            admission.onBallot(detour.ballot().attempt());
+            scheduler.onBallot(detour.ballot().attempt());
         } else if (message instanceof ToGroup.Ballot ballot) {
             exchange.onBallot(server, ballot);
-            admission.onBallot(ballot.attempt());
+            scheduler.onBallot(ballot.attempt());
         } else if (message instanceof ToGroup.Want want) {
             onWant(want);
         } else if (message instanceof ToGroup.QueueForTurn request) {
@@ -151,7 +152,7 @@ public final class Leader {
             margins.onHolderWaited(waited.micros());
         } else if (message instanceof ToGroup.Check check) {
             meter.count(check.attempt());
-            admission.onCheck(lane(server, check.lane()), check.attempt());
+            scheduler.onCheck(lane(server, check.lane()), check.attempt());
         } else if (message instanceof ToGroup.Fence fence) {
             fence(lane(server, fence.lane()), fence.id(), fence.adopter());
         } else if (message instanceof ToGroup.Follow follow) {
@@ -163,7 +164,7 @@ public final class Leader {
         } else if (message instanceof ToGroup.AskCopy ask) {
             copies.onAsk(server, ask);
         } else if (message instanceof ToGroup.Withdraw withdraw) {
-            admission.onWithdraw(lane(server, withdraw.lane()), withdraw.attempt());
+            scheduler.onWithdraw(lane(server, withdraw.lane()), withdraw.attempt());
         } else if (message instanceof ToGroup.AskPiece ask) {
             departures.onAsk(server, ask);
         } else if (message instanceof ToGroup.Piece piece) {
@@ -243,7 +244,7 @@ public final class Leader {
     private void recheck() {
         departures.recheck();
         turns.endOverdue();
-        admission.retryWaiting();
+        scheduler.retryWaiting();
         turns.grantReady();
         recheckSoon();
     }
@@ -262,7 +263,7 @@ public final class Leader {
     }
 
     private void recheckSoon() {
-        if (!recheckScheduled && (admission.hasWaiting() || turns.needsRecheck())) {
+        if (!recheckScheduled && (scheduler.hasWaiting() || turns.needsRecheck())) {
             recheckScheduled = true;
             context.loop().schedule(context.settings().lingerMicros(), () -> {
                 recheckScheduled = false;

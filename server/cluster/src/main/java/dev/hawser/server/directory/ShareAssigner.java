@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * while that keeps the groups about as even as hashing would, and otherwise starts a run in the emptiest group. Runs
  * grow with the cluster, and many shares created at once are cut into about one run for each group.
  */
-final class Dealer {
+final class ShareAssigner {
     /**
      * So many shares are dealt out in turn whatever the placement. While they are all there is, each may be a large part of
      * the load, and later the oldest are often still the busiest.
@@ -38,7 +38,7 @@ final class Dealer {
     private final int groupCount;
     private final int[] counts;
 
-    Dealer(Shares existing, Tree<ShareEntry> byNaturalKey, ToLongFunction<String> generations, int groupCount) {
+    ShareAssigner(Shares existing, Tree<ShareEntry> byNaturalKey, ToLongFunction<String> generations, int groupCount) {
         firstId = existing.highestId() + 1;
         this.generations = generations;
         this.existing = existing;

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What lives on a replica: the store's state machine, or the directory's. It is used on the replica's loop. */
-public interface Tenant {
+public interface GroupService {
     StateMachine machine();
 
     void start(Replica replica);
@@ -33,8 +33,8 @@ public interface Tenant {
 
     void close();
 
-    /** Makes the tenant of a group, on the loop that it will use. */
+    /** Makes the service of a group, on the loop that it will use. */
     interface Factory {
-        Tenant create(GroupEntry group, Loop loop);
+        GroupService create(GroupEntry group, Loop loop);
     }
 }

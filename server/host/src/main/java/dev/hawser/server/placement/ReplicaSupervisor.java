@@ -19,10 +19,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Looks after one running replica, on that replica's loop. While it leads, the steward moves the group towards the
+ * Looks after one running replica, on that replica's loop. While it leads, the supervisor moves the group towards the
  * voters and the leader that the directory wants, and has it take its part in the moves of shares.
  */
-final class Steward {
+final class ReplicaSupervisor {
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
@@ -30,7 +30,7 @@ final class Steward {
     private final Control control;
     private final int group;
     private final Loop loop;
-    private final Tenant tenant;
+    private final GroupService service;
     private final Replica replica;
     private final Consumer<ReplicaStatus> onStatus;
     private final Timer timer;
@@ -42,11 +42,17 @@ final class Steward {
     private boolean stopping;
     private boolean closed;
 
-    Steward(Control control, int group, Loop loop, Tenant tenant, Replica replica, Consumer<ReplicaStatus> onStatus) {
+    ReplicaSupervisor(
+            Control control,
+            int group,
+            Loop loop,
+            GroupService service,
+            Replica replica,
+            Consumer<ReplicaStatus> onStatus) {
         this.control = control;
         this.group = group;
         this.loop = loop;
-        this.tenant = tenant;
+        this.service = service;
         this.replica = replica;
         this.onStatus = onStatus;
         nextHandOverMicros = loop.nowMicros();
@@ -54,11 +60,11 @@ final class Steward {
     }
 
     ReplicaReport report(long overdueIndex) {
-        return new ReplicaReport(group, replica.status(), overdueIndex, tenant.report());
+        return new ReplicaReport(group, replica.status(), overdueIndex, service.report());
     }
 
     void publishLoad(Placer placer) {
-        Load load = tenant.takeLoad(placer.periodMicros());
+        Load load = service.takeLoad(placer.periodMicros());
         if (load != null) {
             placer.publish(load);
         }
@@ -84,7 +90,7 @@ final class Steward {
         if (!closed) {
             closed = true;
             timer.cancel();
-            tenant.close();
+            service.close();
         }
     }
 
@@ -102,7 +108,7 @@ final class Steward {
             }
             return;
         }
-        tenant.pursueMoves(directory.shares()).forEach(this::endMove);
+        service.pursueMoves(directory.shares()).forEach(this::endMove);
         GroupEntry entry = directory.layout().group(group);
         if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.

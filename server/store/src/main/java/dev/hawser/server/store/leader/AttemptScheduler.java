@@ -29,7 +29,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from gateways to the log and their votes back, giving way to older turns and waiting out marks. */
-final class Admission {
+final class AttemptScheduler {
 
     private final GroupContext context;
     private final GroupState state;
@@ -47,7 +47,7 @@ final class Admission {
     private final Map<AttemptId, Request> votingLast = new LinkedHashMap<>();
     private List<Request> waiting = new ArrayList<>();
 
-    Admission(
+    AttemptScheduler(
             GroupContext context,
             GroupState state,
             Voter voter,

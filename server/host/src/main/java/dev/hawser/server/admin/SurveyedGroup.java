@@ -18,14 +18,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** One group, as the replicas that answered a survey describe it. */
-final class GroupView {
+final class SurveyedGroup {
     private static final int NAMED_SHARES = 10;
 
     final GroupEntry entry;
     private final Map<Integer, ReplicaReport> byServer = new TreeMap<>();
     private final int leader;
 
-    GroupView(GroupEntry entry, Map<Integer, Survey.Reply> replies) {
+    SurveyedGroup(GroupEntry entry, Map<Integer, Survey.Reply> replies) {
         this.entry = entry;
         replies.forEach((server, reply) -> reply.report().replicas().stream()
                 .filter(replica ->

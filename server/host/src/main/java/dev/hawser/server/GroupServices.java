@@ -17,7 +17,7 @@ import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.placement.Control;
-import dev.hawser.server.placement.Tenant;
+import dev.hawser.server.placement.GroupService;
 import dev.hawser.server.store.GroupReport;
 import dev.hawser.server.store.StoreGroup;
 import dev.hawser.server.store.StoreSettings;
@@ -25,7 +25,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes what lives on each replica: the directory on group 0, and a store on every other. */
-record Tenants(
+record GroupServices(
         Control control,
         Courier courier,
         ClusterClock clock,
@@ -35,17 +35,17 @@ record Tenants(
         MemoryBudget memory,
         Heap heap,
         Meters meters)
-        implements Tenant.Factory {
+        implements GroupService.Factory {
 
     @Override
-    public Tenant create(GroupEntry group, Loop loop) {
+    public GroupService create(GroupEntry group, Loop loop) {
         return group.number() == Directory.GROUP
                 ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy()))
                 : new OfStore(new StoreGroup(
                         group.number(), group.bornAfter(), loop, clock, paths, roster, settings, memory, heap, meters));
     }
 
-    private record OfDirectory(DirectoryMachine machine) implements Tenant {
+    private record OfDirectory(DirectoryMachine machine) implements GroupService {
         @Override
         public void start(Replica replica) {
             machine.start(replica);
@@ -62,7 +62,7 @@ record Tenants(
         }
     }
 
-    private record OfStore(StoreGroup store) implements Tenant {
+    private record OfStore(StoreGroup store) implements GroupService {
         @Override
         public StateMachine machine() {
             return store.machine();
