@@ -106,4 +106,24 @@ class FramesTest {
         scene.runMillis(600);
         assertThat(watcher.provenProbe).isEqualTo(probe);
     }
+
+    @Test
+    void theAnswerOfASharesNewGroupProvesNothingUntilTheViewHasReachedTheSeal() {
+        ScriptedProcess watcher = scene.process(yard);
+        watcher.stopProbing();
+        scene.runMillis(500);
+        scene.second.highestStamp = scene.clock.now() + Micros.ofMillis(1);
+        scene.runMillis(2);
+        scene.first.commit(yard, set("a", 1));
+        long probe = watcher.probe();
+        scene.first.seal(yard, scene.second);
+        scene.runMillis(600);
+        assertThat(watcher.counters(yard)).isEmpty();
+        assertThat(watcher.provenProbe).isLessThan(probe);
+
+        scene.second.highestStamp = Long.MAX_VALUE;
+        scene.runMillis(600);
+        assertThat(watcher.counters(yard)).isNotEmpty();
+        assertThat(watcher.provenProbe).isEqualTo(probe);
+    }
 }

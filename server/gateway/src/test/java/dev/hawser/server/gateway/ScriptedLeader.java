@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway;
 
+import dev.hawser.server.peers.Seal;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
@@ -48,6 +49,9 @@ final class ScriptedLeader {
     /** How long its log takes for a batch. */
     long batchMicros = 0;
 
+ /** Its batches get no later stamp than this, as if it lagged. */
+ long highestStamp = Long.MAX_VALUE;
+
     private final Scene scene;
     private final List<ToGroup> received = new ArrayList<>();
     private final Map<Integer, ShareObjects> shares = new HashMap<>();
@@ -61,7 +65,7 @@ final class ScriptedLeader {
     private long sentIndex;
     private FeedFilter filter = new FeedFilter(0, List.of());
 
-    private record Step(ClosedTimes closed, byte[] entries) {}
+    private record Step(ClosedTimes closed, byte[] entries, List<Seal> seals) {}
 
     private record FrozenCopy(long index, List<byte[]> chunks) {}
 
@@ -106,6 +110,11 @@ final class ScriptedLeader {
         log(time, entries.toArray());
     }
 
+    /** Ends a share in this group, for its first move. */
+    void seal(ShareEntry share, ScriptedLeader target) {
+        log(last + 1, new byte[0], new Seal(share.id(), 1, target.group, last));
+    }
+
     void vote(Attempt attempt, Vote vote) {
         tell(new ToLane.Voted(AttemptId.of(attempt), group, vote));
     }
@@ -145,7 +154,7 @@ final class ScriptedLeader {
     }
 
     private void afterBatch(long time, Runnable then) {
-        long stamp = Math.max(time, scene.clock.now());
+        long stamp = Math.min(highestStamp, Math.max(time, scene.clock.now()));
         scene.loop.schedule(batchMicros, () -> {
             log(stamp, new byte[0]);
             then.run();
@@ -156,12 +165,12 @@ final class ScriptedLeader {
         toHub(sharesByProposal.isEmpty() ? new ToHub.Latest(group, round, last) : new ToHub.Reached(group, round));
     }
 
-    private void log(long time, byte[] entries) {
+    private void log(long time, byte[] entries, Seal... seals) {
         last = Math.max(last, time);
         var held = new TreeMap<Integer, Long>();
         sharesByProposal.forEach((proposal, share) -> held.putIfAbsent(share, proposal - 1));
         closed = ClosedTimes.of(last, held);
-        feedByPreviousIndex.put(index, new Step(closed, entries));
+        feedByPreviousIndex.put(index, new Step(closed, entries, List.of(seals)));
         index++;
         sendFeed();
     }
@@ -186,14 +195,17 @@ final class ScriptedLeader {
                                     sentIndex + 1,
                                     filter.number(),
                                     next.closed,
-                                    filter.applyTo(next.entries),
-                                    List.of())
+                                    filter.applyTo(next.entries), next.seals)
                             : new ToHub.FeedStart(group, index, closed));
             sentIndex = next != null ? sentIndex + 1 : index;
         }
     }
 
     private void copy(ToGroup.AskCopy ask) {
+        if (ask.sinceArrival()) {
+            toHub(new ToHub.Missed(group, ask.copy(), Slice.of(new byte[0])));
+            return;
+        }
         if (ask.chunk() == 0) {
             ShareCopy frozen = objects(ask.share()).freeze();
             List<byte[]> chunks = new ArrayList<>();

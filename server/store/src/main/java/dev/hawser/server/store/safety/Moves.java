@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Why an attempt has one outcome.</b> An attempt names its groups, so all its copies go to the same ones, whatever a gateway knows of
  * moves. Each of those votes once, as always, and votes no unless it serves the shares. The votes stay in their ledgers.
+ * That goes for an attempt that only reads too, since a vote does not say which shares it covers.
  */
 public final class Moves {
     private static final Place NEVER_MOVED = new Place(Stage.HERE, 0, 0, 0, 0);

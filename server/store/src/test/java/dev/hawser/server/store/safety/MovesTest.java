@@ -43,6 +43,13 @@ class MovesTest {
     }
 
     @Test
+    void theSourcesAnswersToLaterRoundsLieAboveTheSeal() {
+        source.apply(new Command.SealShare(SHARE, 1, 2));
+
+        assertThat(source.state().last()).isGreaterThan(source.state().moves().placeOf(SHARE).time());
+    }
+
+    @Test
     void aPreparedReaderKeepsTheShareFromBeingSealed() {
         Attempt reader = source.attempt(A);
         source.prepare(reader);
