@@ -45,6 +45,12 @@ final class StatusText {
                 .filter(GroupStatus::moving)
                 .map(GroupStatus::group)
                 .toList();
+        if (status.problems().isEmpty() && !status.movingShares().isEmpty()) {
+            return "shares "
+                    + status.movingShares().stream()
+                            .map(ClusterStatus.MovingShare::share)
+                            .toList() + " are moving.";
+        }
         String doing = moving.isEmpty()
                 ? "replicas and leaders are finding their places."
                 : "replicas of groups " + moving + " are moving.";

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway;
 
-import dev.hawser.server.peers.Seal;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
@@ -13,6 +12,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedFilter;
+import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToHub.Feed;
@@ -49,8 +49,8 @@ final class ScriptedLeader {
     /** How long its log takes for a batch. */
     long batchMicros = 0;
 
- /** Its batches get no later stamp than this, as if it lagged. */
- long highestStamp = Long.MAX_VALUE;
+    /** Its batches get no later stamp than this, as if it lagged. */
+    long highestStamp = Long.MAX_VALUE;
 
     private final Scene scene;
     private final List<ToGroup> received = new ArrayList<>();
@@ -195,7 +195,8 @@ final class ScriptedLeader {
                                     sentIndex + 1,
                                     filter.number(),
                                     next.closed,
-                                    filter.applyTo(next.entries), next.seals)
+                                    filter.applyTo(next.entries),
+                                    next.seals)
                             : new ToHub.FeedStart(group, index, closed));
             sentIndex = next != null ? sentIndex + 1 : index;
         }

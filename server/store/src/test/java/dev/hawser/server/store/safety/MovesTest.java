@@ -46,7 +46,8 @@ class MovesTest {
     void theSourcesAnswersToLaterRoundsLieAboveTheSeal() {
         source.apply(new Command.SealShare(SHARE, 1, 2));
 
-        assertThat(source.state().last()).isGreaterThan(source.state().moves().placeOf(SHARE).time());
+        assertThat(source.state().last())
+                .isGreaterThan(source.state().moves().placeOf(SHARE).time());
     }
 
     @Test
