@@ -15,11 +15,11 @@ We began with the plain one: refuse if the queue, divided by the rate, passes th
 | After twice the capacity, all is worked off in 3 s | keeps a queue of 10 s | The overload is expected to go on, and its excess is added to the queue |
 | 4,000 calls in progress wait 4 s each, and are refused nothing | holds, but forbids simply choosing a shorter limit | Nothing is refused unless the work in hand grows |
 
-That is `WaitForecast`. The process's queue, each line and each group at a gateway has one. Its memory of 6.5 s lies between two tests that we kept: a spell of 6 s must refuse nothing, and one of 7 s must refuse.
+That is `WaitForecast`. The process's queue and each group at a gateway has one. At first each line had one too, which [was a mistake](#lines-were-hardly-ever-refused). Its memory of 6.5 s lies between two tests that we kept: a spell of 6 s must refuse nothing, and one of 7 s must refuse.
 
 What went wrong on the way:
 
-- **A line that is born in a slow spell has no better rate to remember**, and refused calls on a key that could easily have served them. Until it has grown for 6.5 s, a line is assumed to move once for each idle commit.
+- **A line that is born in a slow spell has no better rate to remember**, and refused calls on a key that could easily have served them. Until it had grown for 6.5 s, a line was assumed to move once for each idle commit.
 - **The gateway never refused in its test.** A session's budget capped the queue first, so it did not seem to grow. Those refusals now count as growth too.
 - **Recovery took 7 to 10 s**, against 1.5 to 2.7 before, in runs on a busy machine. We took the cause to be the best rate, which overstates the capacity and so left seconds of work in the queues. An overload that has outlasted the memory now counts 13 times over.
 
@@ -36,10 +36,6 @@ What went wrong on the way:
 | Cut the limit to its least | Not built. Calls would wait unrun, so nobody would learn that their share is known to be down, and reads and blind writes would wait for nothing |
 | Hold back whenever the view's age is over a second | Not built. An overloaded or throttled process is often that old while its view moves, and it could starve |
 | **Hold back only while the view does not move, and only calls that read and write** | Kept. Their bodies run, and they then queue. A loser puts off its request for a turn, and keeps its rank (`StandingViewTest`) |
-
-## What it does not do
-
-A caller that tries again at once after a refusal looks like more overload. One that keeps thousands of calls in progress in that way is refused nothing at first, but once it has been, it may go on being refused. The cluster stays at its capacity meanwhile.
 
 ## Measured
 
@@ -60,5 +56,52 @@ On a machine with a load average of about 110, `peak --scale 0.02 --fault overlo
 So the lobbies and the tables are not missed, and something else is. One omission was ours: `Crowds` had also refused among a share's calls that await turns, and we had left those to their deadlines.
 That would explain the conflicts, and each such call holds off ordinary work while it waits. They now count as a line.
 
-**Whether that mends the goodput has not been measured on a quiet machine.** On a busy one it kept 95% in one run, but single runs there differ by a factor of two with the processor time that they get. If it does not, the next suspects
-are the deletion of narrow first turns, and the floor: with turns taking up room, the delay settled at 60 to 90 ms in one traced run, and [a tight limit has cost goodput before](steady-overload.md#options).
+## Lines were hardly ever refused
+
+That did not mend it. We suspected the deletion of narrow first turns, and the limit's floor. These are all the runs of one session on a quiet machine, two at once on 16 cores each, with `peak --scale 0.05 --fault overload --warmup 12s --duration 60s`.
+
+| Code | Goodput, thousands a second | Of that run's capacity | Ran out of time | Normal after, s |
+|---|---|---|---|---|
+| Before the rewrite (`953462b`) | 15.6; 16.1 | 93, 93% | 560; 1,005 | 4.9; 2.9 |
+| With turns counted as a line | 9.0; 10.3 | **60, 84%** | 3,138; 968 | 4.9; 3.9 |
+| And a floor of 1.5 | 8.4 | 59% | 10,471 | 6.9 |
+| And turns take none of the limit | 11.2 | 78% | 8,786 | 5.9 |
+| And narrow first turns | 12.0; 14.0 | 93, 87% | 3,370; 9,892 | 6.9; 3.9 |
+| Narrow, with that floor; narrow, taking no room | 15.4; 13.5 | 89, 95% | 8,049; 4,816 | 3.9; 3.9 |
+| **Any wait for keys is cut off after 1 s** | 15.5 | 97% | 0 | 2.9 |
+| The same, with narrow first turns | 15.4 | 91% | 0 | 2.8 |
+
+So the floor was a wrong guess, and narrow turns only eased a symptom. The cause was that the hot share's calls waited for seconds, each holding off ordinary work in a yard. A line's forecast failed in three ways.
+The assumed rate, one call for each idle commit, is far more than one process gets of a key that hundreds want. A line of a few calls shrinks by chance in some period, which ended the trend. And a line that had reached the deadline no longer grew.
+
+A fixed second would refuse bursts, slow spells and a storm of 400 writers. So **the lines now share one forecast, that of the whole process**, which has a history and enough calls to show a trend. A line adds only how long its first call has waited.
+The prediction is that wait, times the half seconds since the growth became a trend, times the part of the work in hand that is excess. With the usual deadline, a lasting overload keeps lines of 0.8 s. Calls that run out of time count as growth.
+We first scaled the wait by the process's present pace against its best, and that refused calls at the very end of a slow spell of four seconds. Counting from the start of the growth refused some in a burst of three seconds (`LongQueueTest`).
+
+In `HotKeyBacklogTest`, 60 processes offer over four times what some hot keys can take. In the second eight seconds, 5,386 calls ran out of time before. Now none does, the keys serve 395 a second of their 407, and each process has at least 50 commits of a mean of 53.
+
+## Callers that try again
+
+Refusals count as growth, so a thousand callers that each try again after a refusal kept an overload going for ever. In the steady state they cannot be told from a real one. The only way that we found is to stop refusing and look:
+such callers all get into the queue and it stops growing, while a real overload goes on. So refusals pause for 1.5 s when an overload is 26 s old, and whenever that age has doubled.
+A first pause at 13 s left a second's work in the queue, where our test demands a short one by then. The cost of a pause to goodput has not been measured, as the benchmark's overload is shorter.
+
+## The backlog after an outage
+
+At full size, with all stores restarted, ordinary calls were normal 3 s after the last leader. But the calls on the hot share that were begun in the cold seconds stood in line for 3 to 5 s, and that backlog took 25 s to drain.
+
+**The rule cannot shed that by itself.** To a process it is a slow spell followed by a queue that shrinks, and the rule promises to refuse neither. Reordering is no way out, and was not built: with a fifth to spare, serving new calls first
+lets most of the old ones run out of time, and serving the old ones one at a time still keeps a ticket of every process ahead of each new call.
+
+What differs after an outage is that the application has been handling refusals until a moment ago. So `RecentOutages` adds one clause: in a share that was just unavailable, a line keeps its first call and refuses the others once they have waited 120 ms.
+No process loses its place, and a writer with one call at a time is never refused.
+
+In `HotKeyBacklogTest` the stores are away for 8 s. Once all processes are back, the network is ten times slower for 3 s. The calm p99 is 186 ms.
+
+| | p99 of the calls begun from 5 to 8 s after all were back | Calls that failed before then |
+|---|---|---|
+| With the rule alone | 2,766 ms | 92 |
+| Refusing for a fixed 3.25 s | 645 ms | 497 |
+| **Refusing until the lines have been quick for 2 s, and for 6.5 s at most** | 266 ms | 630 |
+
+The fixed time failed because processes came back over more than a second, and the first stopped refusing while the cluster was still slow.

@@ -2,6 +2,8 @@ import { expect, test, vi } from 'vitest';
 import type { Outcome, Transaction, TransactionId } from '../src/index.js';
 import { ScriptedGateway } from './support/scripted-gateway.js';
 
+const YARD_ID = 1;
+const REOPEN_REQUEST = 2;
 const STEP_MS = 20;
 /** The cluster commits 200 a second, first come first served. */
 const CAPACITY_PER_STEP = 4;
@@ -11,13 +13,16 @@ async function slowCluster() {
   const atCluster: TransactionId[] = [];
   const outcomes: Outcome<unknown>[] = [];
   let time = 100;
+  let started = 0;
   return {
+    inProgress: () => started - outcomes.length,
     atCluster,
     outcomes,
     count: (status: string) => outcomes.filter((outcome) => outcome.status === status).length,
     async offer(perStep: number, seconds: number, capacityPerStep = CAPACITY_PER_STEP) {
       for (let step = 0; step < (1000 * seconds) / STEP_MS; step++) {
         for (let i = 0; i < perStep; i++) {
+          started++;
           void hawser
             .tryTransact((tx) => {
               yard.put(tx, tx.id, 'x');
@@ -51,6 +56,21 @@ test('overload waits in the process and is refused there, and the cluster stays 
   cluster.outcomes.length = 0;
   await cluster.offer(2, 1);
   expect(cluster.outcomes.map(({ status }) => status)).toEqual(Array(100).fill('committed'));
+});
+
+test('callers that try again at once are not taken for an overload that never ends', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(2, 2);
+  await cluster.offer(10, 10);
+  const keepInProgress = async (seconds: number) => {
+    for (let ms = 0; ms < 1000 * seconds; ms += STEP_MS) await cluster.offer(200 - cluster.inProgress(), STEP_MS / 1000);
+  };
+  await keepInProgress(20);
+  const refusedBefore = cluster.count('refused');
+
+  await keepInProgress(5);
+
+  expect(cluster.count('refused')).toBe(refusedBefore);
 });
 
 test('a single burst waits, and none of it is refused', async () => {
@@ -178,4 +198,31 @@ test('a share in which ever more calls await turns refuses them in good time', a
 
   expect(outcomes.length).toBeGreaterThan(300);
   expect(outcomes[0]).toMatchObject({ reason: 'overloaded' });
+});
+
+test('just after an outage only one call of a share waits for a turn, and later several do again', async () => {
+  const { gateway, outcomes, rewrite } = await standingView();
+  let time = 200;
+  const passWithNews = async (ms: number, ...unavailable: number[]) => {
+    for (let left = ms; left > 0; left -= STEP_MS) {
+      await gateway.endFrame(++time);
+      await gateway.pulse(...unavailable);
+      await vi.advanceTimersByTimeAsync(STEP_MS);
+    }
+  };
+  const loseThree = async () => {
+    for (const key of ['a', 'b', 'c'].map((name) => name + time)) await gateway.deny(rewrite(key), key, 7);
+    await passWithNews(600);
+  };
+  await passWithNews(4000, YARD_ID);
+  await gateway.pulse();
+  await gateway.opened(REOPEN_REQUEST, YARD_ID);
+  await passWithNews(100);
+
+  await loseThree();
+  expect(outcomes).toMatchObject([{ reason: 'overloaded' }, { reason: 'overloaded' }]);
+
+  await passWithNews(3000);
+  await loseThree();
+  expect(outcomes).toHaveLength(2);
 });

@@ -94,6 +94,11 @@ export class Connection {
     return this.isAnswering || (this.state === 'disconnected' && !this.isUp && this.#waking.isRecent);
   }
 
+  /** The shares of which the gateway last said that it cannot reach their groups. */
+  get unavailable(): ReadonlySet<number> {
+    return this.#unavailable;
+  }
+
   /** Whether the gateway has said that it cannot reach the share's group. After a pause, it is asked again. */
   isUnavailable(share: number): boolean {
     return this.#unavailable.has(share) && !this.#waking.isRecent;

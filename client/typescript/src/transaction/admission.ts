@@ -19,6 +19,8 @@ export interface Pass {
  * others. Only a few of them are then in flight, and the rest queue.
  */
 export class Admission {
+  /** That of all the process's calls, wherever they wait. The lines refuse by it. */
+  readonly overall = new WaitForecast(0);
   readonly #forecast = new WaitForecast(0);
   readonly #limiter = new Limiter(this.#forecast);
   readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
@@ -27,10 +29,6 @@ export class Admission {
   #isLettingIn = false;
 
   constructor(readonly viewStandsStill: () => boolean) {}
-
-  get idleMs(): number {
-    return this.#limiter.idleMs;
-  }
 
   get retryAfterMs(): number {
     return this.#forecast.retryAfterMs(this.#queue.size);
@@ -42,7 +40,8 @@ export class Admission {
   }
 
   /** Brings the forecast up to date, and lets in those for whom there is room. */
-  review(): void {
+  review(inProgress: number): void {
+    this.overall.advance(inProgress);
     this.#forecast.advance(this.#queue.size + this.#load.inFlight);
     this.#letIn();
   }
@@ -52,7 +51,10 @@ export class Admission {
     const waiting = this.#queue.size;
     const hopedPerMs = this.#limiter.limit / TUNING.queueingMs;
     const refuses = waiting > this.#limiter.floor && this.#forecast.predictedWaitMs(waiting, hopedPerMs) > deadlineMs;
-    if (refuses) this.#forecast.onRefused();
+    if (refuses) {
+      this.#forecast.onRefused();
+      this.overall.onRefused();
+    }
     return refuses;
   }
 
@@ -80,6 +82,7 @@ export class Admission {
   /** Notes that an attempt which was sent then has committed and come back in the view. */
   onBack(sentMs: number): void {
     this.#forecast.onServed();
+    this.overall.onServed();
     this.#limiter.onBack(sentMs, performance.now(), this.#load);
   }
 

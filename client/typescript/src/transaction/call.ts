@@ -41,6 +41,8 @@ export class Call<T> {
   #queuePlace: QueuePlace | undefined;
   /** Why a queue has turned it away, if one has. */
   #turnedAway: Refused | undefined;
+  /** Since when it has been trying to get its keys. A wait for a change or a doubt starts that anew. */
+  #firstLossMs: number | undefined;
   #runs = 0;
   /** What a long transaction runs first, until it has. */
   #outline: LongRunning['outline'] | undefined;
@@ -313,8 +315,9 @@ export class Call<T> {
     const isRefused = () => this.#refusal(draft, lost.parts);
     const overrun = this.#turn.refusalIfOverrun(this.#lastRunMs);
     if (overrun) return overrun;
+    const firstLossMs = (this.#firstLossMs ??= performance.now());
     if (!this.#ticket && !this.longRunning && lostOn.share !== 0) {
-      const ticket = (this.#ticket = this.calls.lines.join(lostOn.share, lostOn.key, () => this.waiter.check()));
+      const ticket = (this.#ticket = this.calls.lines.join(lostOn.share, lostOn.key, firstLossMs, () => this.waiter.check()));
       if (!ticket.isFirst) {
         // Its rank would put it ahead of other processes, which wait at the leader while this one has its turn.
         this.#turn.end();
@@ -326,7 +329,7 @@ export class Call<T> {
       this.#turn.rank = this.#queuePlace.rank;
     }
     this.#turn.ask(lost, message.length, lostOn, this.#longestRunMs);
-    this.#turnWait = this.calls.lines.awaitTurn(lostOn.share);
+    this.#turnWait = this.calls.lines.awaitTurn(lostOn.share, firstLossMs);
     const outcome = await this.#wait(
       'awaitingTurns',
       () => (this.#turn.state === 'held' && !this.calls.views.isHeldBack) || isRefused(),
@@ -390,6 +393,8 @@ export class Call<T> {
 
   /** Says where the time went. What other transactions did is blamed only if the body, the link and the view are not. */
   #outOfTime(): Aborted | Refused {
+    // A line that is as long as the deadline stops growing only by such endings.
+    if (this.#firstLossMs !== undefined) this.calls.admission.overall.onRefused();
     const { reason } = this.#setback;
     const { roundTripMs } = this.calls.connection.probes;
     const tookTooLong = (what: string, ms: number) =>
@@ -403,7 +408,7 @@ export class Call<T> {
   }
 
   #endTurnWait(): void {
-    this.#turnWait?.end(this.#turn.state === 'held');
+    this.#turnWait?.end();
     this.#turnWait = undefined;
   }
 
@@ -412,7 +417,7 @@ export class Call<T> {
     this.#endTurnWait();
     this.#turn.end();
     this.#ticket?.leave();
-    this.#ticket = this.#queuePlace = undefined;
+    this.#ticket = this.#queuePlace = this.#firstLossMs = undefined;
   }
 
   /** Says why the parts cannot be sent as things stand, if they cannot. */

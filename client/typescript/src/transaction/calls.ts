@@ -13,6 +13,7 @@ import type { Transaction } from './draft.js';
 import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
+import { RecentOutages } from './recent-outages.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
@@ -46,7 +47,8 @@ export interface LongRunning {
 /** The transactions in progress. */
 export class Calls {
   readonly admission = new Admission(() => this.#isLongWithoutNews(performance.now() - this.#viewMoved.atMs));
-  readonly lines = new Lines(this.admission);
+  readonly #outages = new RecentOutages();
+  readonly lines = new Lines(this.admission.overall, this.#outages);
   readonly places = new KeptPlaces();
   /** By share, the group to which a gateway has last said that it has moved. */
   readonly movedTo = new Map<number, number>();
@@ -71,7 +73,7 @@ export class Calls {
     options: TransactionOptions & { deadlineMs: number },
   ): Promise<Outcome<T>> {
     if (this.#byId.size >= MAX_CALLS) return this.overloaded(`${MAX_CALLS} transactions are in progress already.`);
-    this.admission.review();
+    this.#review();
     if (this.admission.defersBodies && this.admission.refuses(options.deadlineMs)) return this.refusalByAdmission();
     if (options.id !== undefined && !this.ids.spend(options.id)) {
       return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
@@ -162,18 +164,23 @@ export class Calls {
     const { time, ageMs } = this.views.latest;
     const newsAtMs = performance.now() - (time > this.#viewMoved.time ? 0 : ageMs);
     this.#viewMoved = { time, atMs: Math.max(this.#viewMoved.atMs, newsAtMs) };
-    this.admission.review();
+    this.#review();
     for (const call of this.#byId.values()) call.onView();
   }
 
   onTick(): void {
-    this.admission.review();
+    this.#review();
     // The youngest are refused first, as if they had been when they came.
     for (const call of [...this.#byId.values()].reverse()) call.refuseIfHopeless();
     for (const call of this.#byId.values()) {
       if (this.connection.state === 'closed') call.waiter.expire();
       else call.onTick();
     }
+  }
+
+  #review(): void {
+    this.admission.review(this.#byId.size);
+    this.#outages.review(this.connection, this.admission.viewStandsStill());
   }
 
   /** Tells whether a healthy view would have had news in so long, on this process's link. */

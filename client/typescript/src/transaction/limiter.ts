@@ -40,11 +40,6 @@ export class Limiter {
     return Math.max(TUNING.leastInFlight, Math.min(carried, TUNING.mostInFlight));
   }
 
-  /** How long attempts take when nothing queues. Until that is known, it is an optimistic guess. */
-  get idleMs(): number {
-    return this.#idleMs ?? TUNING.queueingMs;
-  }
-
   hasRoom({ inFlight, awaitingTurns }: Load): boolean {
     return inFlight + Math.min(awaitingTurns, Math.floor(MOST_FOR_TURNS * this.#limit)) < this.#limit;
   }

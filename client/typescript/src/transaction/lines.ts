@@ -1,6 +1,11 @@
 import { TUNING } from '../tuning.js';
-import type { Admission } from './admission.js';
-import { WaitForecast } from './wait-forecast.js';
+import type { RecentOutages } from './recent-outages.js';
+import type { WaitForecast } from './wait-forecast.js';
+
+/** A call that has been trying to get its keys since then. */
+interface Member {
+  readonly firstLossMs: number;
+}
 
 /** A place in a line. */
 export interface Ticket {
@@ -13,64 +18,77 @@ export interface Ticket {
 /** A call's part in the count of those that await turns in one share. */
 export interface TurnWait {
   retryAfterMsIfRefused(deadlineMs: number): number | undefined;
-  end(wasGranted: boolean): void;
+  end(): void;
 }
 
 /**
  * Lines up the transactions of this process that lost on the same key, so that only one at a time queues at the
- * leader. A transaction stands in at most one line, so lines cannot deadlock. Each line refuses for itself, so an object that is
- * wanted faster than it can be had costs only its own transactions a refusal.
+ * leader. A transaction stands in at most one line, so lines cannot deadlock.
+ *
+ * While the process is overloaded, a line that has become slow refuses its youngest calls. So an object that is wanted faster than
+ * it can be had costs only its own transactions a refusal. The oldest few are never refused, so the process keeps its part of every key.
  */
 export class Lines {
-  readonly #byKey = new Map<string, { members: Set<() => void>; forecast: WaitForecast }>();
-  readonly #awaitingTurns = new Map<number, { count: number; forecast: WaitForecast }>();
+  /** Those who wait behind each key's holder, each with what tells it that it holds the key now. */
+  readonly #byKey = new Map<string, Map<Member, () => void>>();
+  readonly #awaitingTurns = new Map<number, Map<Member, unknown>>();
 
-  constructor(private readonly admission: Admission) {}
+  constructor(
+    private readonly forecast: WaitForecast,
+    private readonly outages: RecentOutages,
+  ) {}
 
-  join(share: number, key: string, onFirst: () => void): Ticket {
+  join(share: number, key: string, firstLossMs: number, onFirst: () => void): Ticket {
     const name = `${share}:${key}`;
-    const line = this.#byKey.get(name) ?? { members: new Set<() => void>(), forecast: new WaitForecast(0) };
-    const { members, forecast } = line;
-    this.#byKey.set(name, line);
-    const promote = () => {
-      ticket.isFirst = true;
-      forecast.onServed();
-      onFirst();
-    };
-    const ticket: Ticket & { isFirst: boolean } = {
-      isFirst: members.size === 0,
-      retryAfterMsIfRefused: (deadlineMs: number) =>
-        ticket.isFirst ? undefined : this.#retryAfterMsIfRefused(forecast, members.size - 1, deadlineMs),
+    const member = { firstLossMs };
+    const waiting = this.#byKey.get(name) ?? new Map<Member, () => void>();
+    const ticket = {
+      isFirst: !this.#byKey.has(name),
+      retryAfterMsIfRefused: (deadlineMs: number): number | undefined =>
+        ticket.isFirst ? undefined : this.#retryAfterMsIfRefused(share, waiting, member, deadlineMs),
       leave: () => {
-        members.delete(promote);
-        if (members.size === 0) this.#byKey.delete(name);
-        else if (ticket.isFirst) members.values().next().value!();
+        waiting.delete(member);
+        if (!ticket.isFirst) return;
+        const [promoteNext] = waiting.values();
+        if (promoteNext) promoteNext();
+        else this.#byKey.delete(name);
       },
     };
-    members.add(promote);
+    this.#byKey.set(name, waiting);
+    if (!ticket.isFirst) {
+      waiting.set(member, () => {
+        waiting.delete(member);
+        ticket.isFirst = true;
+        onFirst();
+      });
+    }
     return ticket;
   }
 
   /** The calls that await turns in one share count as a line too, since each holds off other processes for as long as it waits. */
-  awaitTurn(share: number): TurnWait {
-    const line = this.#awaitingTurns.get(share) ?? { count: 0, forecast: new WaitForecast(0) };
-    this.#awaitingTurns.set(share, line);
-    line.count++;
+  awaitTurn(share: number, firstLossMs: number): TurnWait {
+    const member = { firstLossMs };
+    const waiting = this.#awaitingTurns.get(share) ?? new Map<Member, unknown>();
+    this.#awaitingTurns.set(share, waiting.set(member, undefined));
     return {
-      retryAfterMsIfRefused: (deadlineMs) => this.#retryAfterMsIfRefused(line.forecast, line.count, deadlineMs),
-      end: (wasGranted) => {
-        if (wasGranted) line.forecast.onServed();
-        if (--line.count === 0) this.#awaitingTurns.delete(share);
+      retryAfterMsIfRefused: (deadlineMs) => this.#retryAfterMsIfRefused(share, waiting, member, deadlineMs),
+      end: () => {
+        waiting.delete(member);
+        if (waiting.size === 0) this.#awaitingTurns.delete(share);
       },
     };
   }
 
-  #retryAfterMsIfRefused(forecast: WaitForecast, waiting: number, deadlineMs: number): number | undefined {
-    forecast.advance(waiting);
-    if (waiting <= TUNING.leastInFlight) return undefined;
-    // A line moves by one call with each commit, which is slow for as long as the whole process is held up.
-    if (forecast.predictedWaitMs(waiting, 1 / this.admission.idleMs) <= deadlineMs) return undefined;
-    forecast.onRefused();
-    return forecast.retryAfterMs(waiting);
+  #retryAfterMsIfRefused(share: number, line: Map<Member, unknown>, member: Member, deadlineMs: number): number | undefined {
+    const [first = member] = line.keys();
+    if (first === member) return undefined;
+    const nowMs = performance.now();
+    const firstWaitedMs = nowMs - first.firstLossMs;
+    const refuses =
+      this.outages.refuses(share, nowMs - member.firstLossMs) ||
+      (line.size > TUNING.leastInFlight && this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
+    if (!refuses) return undefined;
+    this.forecast.onRefused();
+    return this.forecast.retryAfterBehindMs(firstWaitedMs);
   }
 }

@@ -13,14 +13,15 @@ const PERIODS_OF_A_TREND = 3;
  * The wait is that of the queue and its *excess*, at the queue's *capacity*. The capacity is the best rate of any recent period, so
  * a slow spell is not believed at once. The excess is how much more has arrived than that serves, since the work in hand began to
  * grow. It counts many times over once the growth has outlasted the memory. Nothing is refused while it does not grow.
+ * Now and then a long overload pauses its refusals, to find out whether it is only callers that try again.
  */
 export class WaitForecast {
   #servedInPeriods: number[] = [];
   #mostServed = 0;
   #period: { startMs: number; inHand: number; served: number; refused: number };
-  #growing = { periods: 0, arrived: 0 };
+  #growing = { periods: 0, served: 0, growth: 0 };
   /** This takes in the present period, as far as it had got at the last advance. */
-  #sinceGrowing = { ms: 0, arrived: 0 };
+  #sinceGrowing = { ms: 0, served: 0, growth: 0, inHand: 0 };
 
   constructor(inHand: number) {
     this.#period = { startMs: performance.now(), inHand, served: 0, refused: 0 };
@@ -41,7 +42,9 @@ export class WaitForecast {
     if (periods > 0) this.#endPeriods(periods, inHand);
     this.#sinceGrowing = {
       ms: this.#growing.periods * PERIOD_MS + nowMs - this.#period.startMs,
-      arrived: this.#growing.arrived + this.#period.served + this.#growthTo(inHand),
+      served: this.#growing.served + this.#period.served,
+      growth: this.#growing.growth + this.#growthTo(inHand),
+      inHand,
     };
   }
 
@@ -54,17 +57,49 @@ export class WaitForecast {
    * least, until the queue has grown for as long as the memory reaches.
    */
   predictedWaitMs(waiting: number, hopedPerMs: number): number {
-    const { periods } = this.#growing;
-    if (periods < PERIODS_OF_A_TREND) return 0;
-    const isLasting = periods >= PERIODS;
+    if (!this.#mayRefuse) return 0;
+    const isLasting = this.#growing.periods >= PERIODS;
     const perMs = Math.max(this.capacityPerMs, isLasting ? 0 : hopedPerMs);
-    const excess = Math.max(0, this.#sinceGrowing.arrived - perMs * this.#sinceGrowing.ms);
-    return (waiting + excess * (isLasting ? PERIODS : 1)) / perMs;
+    return (waiting + this.#excessOver(perMs) * (isLasting ? PERIODS : 1)) / perMs;
+  }
+
+  /**
+   * Returns the wait that is predicted in one of several lines among which the work in hand is spread, or 0 if they are not
+   * overloaded. It is how long the line's first call has waited, times the periods since the growth became a trend, as far as the work
+   * in hand is excess.
+   */
+  predictedWaitBehindMs(firstWaitedMs: number): number {
+    const { periods } = this.#growing;
+    const isLasting = periods >= PERIODS;
+    if (!this.#mayRefuse || (this.#mostServed === 0 && !isLasting)) return 0;
+    const excess = isLasting ? this.#sinceGrowing.growth : this.#excessOver(this.capacityPerMs);
+    return firstWaitedMs * Math.min(periods - PERIODS_OF_A_TREND, PERIODS) * Math.min(1, excess / Math.max(1, this.#sinceGrowing.inHand));
+  }
+
+  /** Returns when a call that is refused from such a line should be tried again. */
+  retryAfterBehindMs(firstWaitedMs: number): number {
+    return Math.round(Math.max(PERIOD_MS, Math.min(firstWaitedMs, TUNING.slowSpellMs)));
   }
 
   /** Returns when a call that is refused now should be tried again: once those that wait are served, and the forecast is new. */
   retryAfterMs(waiting: number): number {
-    return Math.round(Math.max(PERIOD_MS, Math.min(waiting && waiting / this.capacityPerMs, TUNING.slowSpellMs)));
+    return this.retryAfterBehindMs(waiting && waiting / this.capacityPerMs);
+  }
+
+  get #mayRefuse(): boolean {
+    return this.#growing.periods >= PERIODS_OF_A_TREND && !this.#pausesRefusals;
+  }
+
+  /** It does so after four times the memory, and whenever that has doubled. A queue that serves nothing would learn nothing by it. */
+  get #pausesRefusals(): boolean {
+    const { periods } = this.#growing;
+    const memories = 2 ** Math.floor(Math.log2(periods / PERIODS));
+    return memories > 2 && periods - memories * PERIODS < PERIODS_OF_A_TREND && this.#mostServed > 0;
+  }
+
+  #excessOver(perMs: number): number {
+    const { ms, served, growth } = this.#sinceGrowing;
+    return Math.max(0, served + growth - perMs * ms);
   }
 
   #growthTo(inHand: number): number {
@@ -77,9 +112,13 @@ export class WaitForecast {
     this.#servedInPeriods = [...this.#servedInPeriods, ...ended].slice(-PERIODS);
     this.#mostServed = Math.max(...this.#servedInPeriods);
     const growth = this.#growthTo(inHand);
-    if (growth > 0)
-      this.#growing = { periods: this.#growing.periods + periods, arrived: this.#growing.arrived + served + growth };
-    else if (growth < 0 || inHand === 0) this.#growing = { periods: 0, arrived: 0 };
+    if (growth > 0) {
+      this.#growing.periods += periods;
+      this.#growing.served += served;
+      this.#growing.growth += growth;
+    } else if (growth < 0 || inHand === 0 || this.#pausesRefusals) {
+      this.#growing = { periods: 0, served: 0, growth: 0 };
+    }
     this.#period = { startMs: startMs + periods * PERIOD_MS, inHand, served: 0, refused: 0 };
   }
 }

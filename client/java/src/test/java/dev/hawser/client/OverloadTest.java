@@ -86,6 +86,21 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
+    void callersThatTryAgainAtOnceAreNotTakenForAnOverloadThatNeverEnds() {
+        run(2, () -> start(5));
+        run(10, () -> start(20));
+        Runnable keepAThousandInProgress = () -> start(1_000 - (started - committed - failed.size()));
+        run(20, keepAThousandInProgress);
+
+        int refusedBefore = failed.size();
+        int committedBefore = committed;
+        run(10, keepAThousandInProgress);
+
+        assertThat(failed.size()).isEqualTo(refusedBefore);
+        assertThat(committed - committedBefore).isEqualTo(10_000);
+    }
+
+    @Test
     void aStallAtNormalLoadRefusesNothing() {
         run(2, () -> start(7));
         stalled = true;

@@ -9,6 +9,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,11 @@ public final class Connection {
 
     public boolean hasUnavailableShares() {
         return !health.reachesAllShares();
+    }
+
+    /** Returns the shares of which the gateway last said that it cannot reach their groups. */
+    public Set<Integer> unavailable() {
+        return health.unavailable();
     }
 
     /** Tells whether the gateway has said that it cannot reach the share's group. After a pause, it is asked again. */

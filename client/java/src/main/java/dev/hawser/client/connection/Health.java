@@ -54,6 +54,10 @@ final class Health {
         return unavailable.size();
     }
 
+    Set<Integer> unavailable() {
+        return unavailable;
+    }
+
     boolean reachesAllShares() {
         return unavailable.isEmpty();
     }

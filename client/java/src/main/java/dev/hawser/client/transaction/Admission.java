@@ -36,6 +36,10 @@ final class Admission {
 
     private final ClientTuning tuning;
     private final WaitForecast forecast;
+
+    /** That of all the process's calls, wherever they wait. The {@link Lines} refuse by it. */
+    private final WaitForecast overall;
+
     private final Limiter limiter;
     private final Set<Call> queue = new LinkedHashSet<>();
     private int inFlight;
@@ -52,6 +56,7 @@ final class Admission {
     Admission(ClientTuning tuning, long nowMicros) {
         this.tuning = tuning;
         forecast = new WaitForecast(tuning.slowSpellMicros(), nowMicros, 0);
+        overall = new WaitForecast(tuning.slowSpellMicros(), nowMicros, 0);
         limiter = new Limiter(tuning, forecast);
         retryAfterMicros = forecast.retryAfterMicros(0);
     }
@@ -98,8 +103,11 @@ final class Admission {
             viewStandsStill = viewNowStandsStill;
         }
         if (refused.get() > 0) {
-            forecast.onRefused(refused.getAndSet(0));
+            int calls = refused.getAndSet(0);
+            forecast.onRefused(calls);
+            overall.onRefused(calls);
         }
+        overall.advance(nowMicros, inProgress.get());
         forecast.advance(nowMicros, queue.size() + inFlight);
         if (hasQueue) {
             publish();
@@ -145,6 +153,7 @@ final class Admission {
     /** Notes that an attempt has committed and come back in the view. */
     void onBack(long sentMicros, long nowMicros) {
         forecast.onServed();
+        overall.onServed();
         limiter.onBack(sentMicros, nowMicros, awaitingTurns);
     }
 
@@ -152,8 +161,8 @@ final class Admission {
         return limiter.recentMicros();
     }
 
-    long idleMicros() {
-        return limiter.idleMicros();
+    WaitForecast overall() {
+        return overall;
     }
 
     /** Counts so many more bytes of attempts, or fewer, and tells whether there is memory for all. */

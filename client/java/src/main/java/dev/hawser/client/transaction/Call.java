@@ -476,7 +476,7 @@ final class Call {
             calls.shortcuts.stopCarrying(id);
         } else if (stage.watchesView() || stage == Stage.AWAITING_TURN) {
             calls.unwatchView(this);
-            lines.onTurnWaitEnded(turn.isHeld());
+            lines.onTurnWaitEnded();
         }
         timing.onNewStage(stage, next, options.stageListener());
         stage = next;

@@ -53,6 +53,7 @@ public final class Calls {
     private final PriorityQueue<Committed> awaitingView =
             new PriorityQueue<>(Comparator.comparingLong(Committed::time));
     private final Set<Call> watchingView = new LinkedHashSet<>();
+    private final RecentOutages outages;
     private final Alarm sweeper;
     private long viewTime;
     private long viewMovedAtMicros;
@@ -77,7 +78,8 @@ public final class Calls {
         this.requests = requests;
         viewMovedAtMicros = loop.nowMicros();
         admission = new Admission(tuning, viewMovedAtMicros);
-        lines = new Lines(tuning, admission);
+        outages = new RecentOutages(tuning);
+        lines = new Lines(tuning, admission.overall(), outages);
         sweeper = new Alarm(loop, this::sweep);
     }
 
@@ -244,6 +246,7 @@ public final class Calls {
 
     private void review(long nowMicros) {
         admission.review(nowMicros, isLongWithoutNews(nowMicros - viewMovedAtMicros));
+        outages.review(nowMicros, connection, admission.viewStandsStill());
     }
 
     private void sweep() {

@@ -38,6 +38,7 @@ final class Diagnosis {
     private @Nullable ShareKey contested;
     private boolean hasQueued;
     private boolean hasLost;
+    private long firstLossMicros = Long.MAX_VALUE;
 
     Diagnosis(Calls calls, Call call) {
         this.calls = calls;
@@ -56,17 +57,24 @@ final class Diagnosis {
         return contested != null && copy != null && copy.firstInDoubt(contested.key) != null;
     }
 
+    /** Returns for how long the call has been trying to get its keys. A wait for a change or a doubt starts that anew. */
+    long sinceFirstLossMicros(long nowMicros) {
+        return nowMicros - Math.min(firstLossMicros, nowMicros);
+    }
+
     void onQueued() {
         hasQueued = true;
     }
 
     void onLoss(@Nullable ShareKey target, boolean toRival) {
         hasLost = true;
+        firstLossMicros = Math.min(firstLossMicros, calls.loop.nowMicros());
         obstacle = toRival ? AbortReason.CONFLICT : obstacle;
         contested = target != null ? target : contested;
     }
 
     void onLongWait(AbortReason reason, @Nullable ShareKey target) {
+        firstLossMicros = Long.MAX_VALUE;
         obstacle = reason;
         contested = target;
     }
@@ -208,6 +216,10 @@ final class Diagnosis {
 
     /** Says where the time went. Other transactions are blamed only if the body, the link and the view are not. */
     Ending outOfTime(Stage stage) {
+        if (stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN) {
+            // A line that is as long as the deadline stops growing only by such endings.
+            calls.admission.overall().onRefused(1);
+        }
         boolean isInBody = stage == Stage.RUNNING && call.timing.isInBody(call.runs());
         long bodyMicros = call.timing.bodyMicros() + (isInBody ? call.timing.inStageMicros(calls.loop.nowMicros()) : 0);
         Connection connection = calls.connection;

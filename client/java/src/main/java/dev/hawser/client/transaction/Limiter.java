@@ -61,11 +61,6 @@ final class Limiter {
         return lastMeanMicros;
     }
 
-    /** Returns how long attempts take when nothing queues. Until that is known, it is an optimistic guess. */
-    long idleMicros() {
-        return lastMeanMicros == 0 ? tuning.queueingMicros() : Math.max(1, idleMicros);
-    }
-
     /** Notes that an attempt has come back, while so many calls awaited turns. */
     void onBack(long sentMicros, long nowMicros, int awaitingTurns) {
         long tookMicros = nowMicros - sentMicros;

@@ -4,7 +4,6 @@ import dev.hawser.client.ClientTuning;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.runtime.WaitForecast;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,20 +28,23 @@ import org.jspecify.annotations.Nullable;
  * nearer. They wait in the line of the whole share, holding nothing. A few of them run again whenever a call frees keys there,
  * so however many wait, a commit costs only a few runs.
  *
- * <p>Each line refuses by the rule of {@link WaitForecast}, for itself. So an object that is wanted faster than it can be had
- * costs only its own transactions a refusal. The calls that await turns in one share count as a line too, since each of them
- * holds off other processes for as long as it waits.
+ * <p>While the process is overloaded, a line that has become slow refuses its youngest calls, by the rule of {@link WaitForecast}. So
+ * an object that is wanted faster than it can be had costs only its own transactions a refusal. The calls that await turns in one
+ * share count as a line too, since each of them holds off other processes for as long as it waits. The oldest few in a line are
+ * never refused, so the process keeps its part of every key.
  */
 final class Lines {
     private final ClientTuning tuning;
-    private final Admission admission;
+    private final WaitForecast forecast;
+    private final RecentOutages outages;
     private final Map<ShareKey, KeyLine> byKey = new HashMap<>();
-    private final Map<ShareHandle, Waiting> byShare = new LinkedHashMap<>();
-    private final Map<ShareHandle, Waiting> awaitingTurns = new HashMap<>();
+    private final Map<ShareHandle, Set<Member>> byShare = new LinkedHashMap<>();
+    private final Map<ShareHandle, Set<Member>> awaitingTurns = new HashMap<>();
     private long lastArrival;
 
-    Lines(ClientTuning tuning, Admission admission) {
-        this.admission = admission;
+    Lines(ClientTuning tuning, WaitForecast forecast, RecentOutages outages) {
+        this.forecast = forecast;
+        this.outages = outages;
         this.tuning = tuning;
     }
 
@@ -53,9 +55,9 @@ final class Lines {
         }
     }
 
-    private static void letRun(Waiting shareLine, int calls) {
-        for (int i = 0; i < calls && !shareLine.members.isEmpty(); i++) {
-            Member next = shareLine.members.iterator().next();
+    private static void letRun(Set<Member> shareLine, int calls) {
+        for (int i = 0; i < calls && !shareLine.isEmpty(); i++) {
+            Member next = shareLine.iterator().next();
             next.leave();
             next.call.onAtFrontOfLine();
         }
@@ -113,10 +115,7 @@ final class Lines {
             leave();
             arrival = arrival == 0 ? ++lastArrival : arrival;
             awaitedShare = share;
-            byShare.computeIfAbsent(
-                            share,
-                            unused -> new Waiting(new TreeSet<>(Comparator.comparingLong(member -> member.arrival))))
-                    .members
+            byShare.computeIfAbsent(share, unused -> new TreeSet<>(Comparator.comparingLong(member -> member.arrival)))
                     .add(this);
         }
 
@@ -136,22 +135,19 @@ final class Lines {
                 takeIfFree(key);
                 turnShare = key.share;
                 awaitingTurns
-                        .computeIfAbsent(turnShare, unused -> new Waiting(new HashSet<>()))
-                        .members
+                        .computeIfAbsent(turnShare, unused -> new LinkedHashSet<>())
                         .add(this);
             }
         }
 
-        void onTurnWaitEnded(boolean granted) {
+        void onTurnWaitEnded() {
             if (turnShare == null) {
                 return;
             }
-            Waiting others = Objects.requireNonNull(awaitingTurns.get(turnShare));
-            others.members.remove(this);
-            if (others.members.isEmpty()) {
+            Set<Member> others = Objects.requireNonNull(awaitingTurns.get(turnShare));
+            others.remove(this);
+            if (others.isEmpty()) {
                 awaitingTurns.remove(turnShare);
-            } else if (granted) {
-                others.onServed();
             }
             turnShare = null;
         }
@@ -162,9 +158,9 @@ final class Lines {
             lines.clear();
             linesAwaited = 0;
             if (awaitedShare != null) {
-                Waiting line = Objects.requireNonNull(byShare.get(awaitedShare));
-                line.members.remove(this);
-                if (line.members.isEmpty()) {
+                Set<Member> line = Objects.requireNonNull(byShare.get(awaitedShare));
+                line.remove(this);
+                if (line.isEmpty()) {
                     byShare.remove(awaitedShare);
                 }
                 awaitedShare = null;
@@ -174,9 +170,8 @@ final class Lines {
         /** Lets some of those run again who wait for any keys of the shares that the call has committed to. */
         void onCommitInView(Submission attempt) {
             for (int i = 0; !byShare.isEmpty() && i < attempt.shares.size(); i++) {
-                Waiting line = byShare.get(attempt.shares.get(i));
+                Set<Member> line = byShare.get(attempt.shares.get(i));
                 if (line != null) {
-                    line.onServed();
                     letRun(line, tuning.rerunsPerCommit());
                 }
             }
@@ -185,19 +180,33 @@ final class Lines {
         /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. */
         long retryAfterMicrosIfRefused(long nowMicros, long allowedMicros) {
             if (turnShare != null) {
-                return Objects.requireNonNull(awaitingTurns.get(turnShare))
-                        .retryAfterMicrosIfRefused(nowMicros, allowedMicros);
+                return judge(turnShare, Objects.requireNonNull(awaitingTurns.get(turnShare)), nowMicros, allowedMicros);
             }
             if (awaitedShare != null) {
-                return Objects.requireNonNull(byShare.get(awaitedShare))
-                        .retryAfterMicrosIfRefused(nowMicros, allowedMicros);
+                return judge(awaitedShare, Objects.requireNonNull(byShare.get(awaitedShare)), nowMicros, allowedMicros);
             }
             for (KeyLine line : lines) {
                 if (line.waiting != null && !equals(line.holder)) {
-                    return line.waiting.retryAfterMicrosIfRefused(nowMicros, allowedMicros);
+                    return judge(line.key.share, line.waiting, nowMicros, allowedMicros);
                 }
             }
             return 0;
+        }
+
+        private long judge(ShareHandle share, Set<Member> line, long nowMicros, long allowedMicros) {
+            Member first = line.iterator().next();
+            if (equals(first)) {
+                return 0;
+            }
+            long waitedMicros = first.call.diagnosis.sinceFirstLossMicros(nowMicros);
+            boolean refuses = outages.refuses(share.id(), call.diagnosis.sinceFirstLossMicros(nowMicros), nowMicros)
+                    || (line.size() > tuning.leastInFlight()
+                            && forecast.predictedWaitBehindMicros(waitedMicros) > allowedMicros);
+            if (!refuses) {
+                return 0;
+            }
+            forecast.onRefused(1);
+            return forecast.retryAfterBehindMicros(waitedMicros);
         }
 
         private boolean isBeingWritten(ShareKey key) {
@@ -221,9 +230,9 @@ final class Lines {
                 return;
             }
             if (line.waiting == null) {
-                line.waiting = new Waiting(new LinkedHashSet<>());
+                line.waiting = new LinkedHashSet<>();
             }
-            if (line.waiting.members.add(this)) {
+            if (line.waiting.add(this)) {
                 lines.add(line);
                 linesAwaited++;
             }
@@ -242,16 +251,15 @@ final class Lines {
         }
 
         private void leave(KeyLine line) {
-            Waiting waiting = line.waiting;
+            Set<Member> waiting = line.waiting;
             if (!equals(line.holder)) {
-                Objects.requireNonNull(waiting).members.remove(this);
-            } else if (waiting == null || waiting.members.isEmpty()) {
+                Objects.requireNonNull(waiting).remove(this);
+            } else if (waiting == null || waiting.isEmpty()) {
                 byKey.remove(line.key);
             } else {
-                Iterator<Member> first = waiting.members.iterator();
+                Iterator<Member> first = waiting.iterator();
                 Member next = first.next();
                 first.remove();
-                waiting.onServed();
                 line.holder = next;
                 if (--next.linesAwaited == 0) {
                     next.call.onAtFrontOfLine();
@@ -266,46 +274,11 @@ final class Lines {
         Member holder;
 
         @Nullable
-        Waiting waiting;
+        Set<Member> waiting;
 
         KeyLine(ShareKey key, Member holder) {
             this.key = key;
             this.holder = holder;
-        }
-    }
-
-    /** Those who wait in one line, in order. Most lines are short and brief, and never get a forecast. */
-    private final class Waiting {
-        final Collection<Member> members;
-        private @Nullable WaitForecast forecast;
-
-        Waiting(Collection<Member> members) {
-            this.members = members;
-        }
-
-        void onServed() {
-            if (forecast != null) {
-                forecast.onServed();
-            }
-        }
-
-        long retryAfterMicrosIfRefused(long nowMicros, long allowedMicros) {
-            int length = members.size();
-            if (forecast == null && length > tuning.leastInFlight()) {
-                forecast = new WaitForecast(tuning.slowSpellMicros(), nowMicros, length);
-            }
-            if (forecast == null) {
-                return 0;
-            }
-            forecast.advance(nowMicros, length);
-            // A line moves by one call with each commit, which is slow for as long as the whole process is held up.
-            double hopedPerMicro = 1.0 / admission.idleMicros();
-            if (length <= tuning.leastInFlight()
-                    || forecast.predictedWaitMicros(length, hopedPerMicro) <= allowedMicros) {
-                return 0;
-            }
-            forecast.onRefused(1);
-            return forecast.retryAfterMicros(length);
         }
     }
 }

@@ -12,6 +12,9 @@ package dev.hawser.kernel.runtime;
  *
  * <p>Nothing is refused while the work in hand does not grow. So a burst, or a caller that keeps a fixed number of calls in
  * progress, only waits, and refusals stop when the overload does. Refused calls count as growth, or refusing would hide its own cause.
+ *
+ * <p>Callers that try again after a refusal then look like an overload that never ends. So after four times the memory, and
+ * whenever that has doubled, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
  */
 public final class WaitForecast {
     /** The memory is cut into so many periods. */
@@ -31,11 +34,14 @@ public final class WaitForecast {
     private int refused;
 
     private long growingPeriods;
-    private long arrivedInGrowingPeriods;
+    private long servedInGrowingPeriods;
+    private long growthInGrowingPeriods;
 
-    // These two take in the present period, as far as it had got at the last advance.
+    // These take in the present period, as far as it had got at the last advance.
     private long growingMicros;
-    private long arrivedWhileGrowing;
+    private long servedWhileGrowing;
+    private long growth;
+    private int inHand;
 
     /** Starts on a queue that has so much work in hand. */
     public WaitForecast(long memoryMicros, long nowMicros, int inHand) {
@@ -59,7 +65,9 @@ public final class WaitForecast {
             endPeriods(periods, inHand);
         }
         growingMicros = growingPeriods * periodMicros + nowMicros - periodStartMicros;
-        arrivedWhileGrowing = arrivedInGrowingPeriods + served + refused + inHand - inHandAtStart;
+        servedWhileGrowing = servedInGrowingPeriods + served;
+        growth = growthInGrowingPeriods + refused + inHand - inHandAtStart;
+        this.inHand = inHand;
     }
 
     private void endPeriods(long periods, int inHand) {
@@ -71,15 +79,16 @@ public final class WaitForecast {
         for (double inPeriod : servedInPeriods) {
             mostServed = Math.max(mostServed, inPeriod);
         }
-        int growth = inHand - inHandAtStart + refused;
-        // Where calls are few, many a period of an overload brings no change, and such a period says nothing either
-        // way.
-        if (growth > 0) {
+        int grown = inHand - inHandAtStart + refused;
+        // Where calls are few, many a period of an overload brings no change, and that says nothing either way.
+        if (grown > 0) {
             growingPeriods += periods;
-            arrivedInGrowingPeriods += served + growth;
-        } else if (growth < 0 || inHand == 0) {
+            servedInGrowingPeriods += served;
+            growthInGrowingPeriods += grown;
+        } else if (grown < 0 || inHand == 0 || pausesRefusals()) {
             growingPeriods = 0;
-            arrivedInGrowingPeriods = 0;
+            servedInGrowingPeriods = 0;
+            growthInGrowingPeriods = 0;
         }
         periodStartMicros += periods * periodMicros;
         inHandAtStart = inHand;
@@ -99,19 +108,53 @@ public final class WaitForecast {
      *     that has had little to do has not shown what it can.
      */
     public long predictedWaitMicros(int waiting, double hopedPerMicro) {
-        if (growingPeriods < PERIODS_OF_A_TREND) {
+        if (!mayRefuse()) {
             return 0;
         }
         boolean isLasting = growingPeriods >= PERIODS;
         double perMicro = Math.max(capacityPerMicro(), isLasting ? 0 : hopedPerMicro);
-        double excess = Math.max(0, arrivedWhileGrowing - perMicro * growingMicros);
+        double excess = excessOver(perMicro);
         return perMicro == 0 ? Long.MAX_VALUE : (long) ((waiting + excess * (isLasting ? PERIODS : 1)) / perMicro);
+    }
+
+    /**
+     * Returns the wait that is predicted in one of several lines among which the work in hand is spread, or 0 if they are not
+     * overloaded. Such a line is too short and too brief to have a rate of its own, so it is judged by how long its first call has
+     * waited, times the periods since the growth became a trend. That counts only as far as the work in hand is excess, which it is not
+     * in a slow spell, or for a caller that keeps a fixed number of calls in progress.
+     */
+    public long predictedWaitBehindMicros(long firstWaitedMicros) {
+        boolean isLasting = growingPeriods >= PERIODS;
+        if (!mayRefuse() || (mostServed == 0 && !isLasting)) {
+            return 0;
+        }
+        double excess = isLasting ? growth : excessOver(capacityPerMicro());
+        long periods = Math.min(growingPeriods - PERIODS_OF_A_TREND, PERIODS);
+        return (long) (firstWaitedMicros * periods * Math.min(1, excess / Math.max(1, inHand)));
+    }
+
+    /** Returns when a call that is refused from such a line should be tried again. */
+    public long retryAfterBehindMicros(long firstWaitedMicros) {
+        return Math.max(periodMicros, Math.min(firstWaitedMicros, PERIODS * periodMicros));
     }
 
     /** Returns when a call that is refused now should be tried again: once those that wait are served, and the forecast is new. */
     public long retryAfterMicros(int waiting) {
-        return Math.max(periodMicros, (long)
-                Math.min(waiting / Math.max(capacityPerMicro(), Double.MIN_NORMAL), (double) PERIODS * periodMicros));
+        return retryAfterBehindMicros((long) (waiting / Math.max(capacityPerMicro(), Double.MIN_NORMAL)));
+    }
+
+    private double excessOver(double perMicro) {
+        return Math.max(0, servedWhileGrowing + growth - perMicro * growingMicros);
+    }
+
+    private boolean mayRefuse() {
+        return growingPeriods >= PERIODS_OF_A_TREND && !pausesRefusals();
+    }
+
+    /** A queue that serves nothing has nothing to learn from a pause. */
+    private boolean pausesRefusals() {
+        long memories = Long.highestOneBit(growingPeriods / PERIODS);
+        return memories > 2 && growingPeriods - memories * PERIODS < PERIODS_OF_A_TREND && mostServed > 0;
     }
 
     private double capacityPerMicro() {

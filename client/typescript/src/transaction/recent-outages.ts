@@ -1,0 +1,45 @@
+import type { Connection } from '../connection/connection.js';
+import { TUNING } from '../tuning.js';
+
+/** Stands for all shares, when no gateway answers. No share has this id. */
+const ALL_SHARES = 0;
+
+/**
+ * Remembers for a few seconds which shares' commits have had to be refused as unavailable.
+ *
+ * A group that has just come back is slow, and a hot key has little capacity to spare. What queued for it in those seconds would
+ * take five times as long to work off, and every new call would wait behind it. The application has been handling refusals until a
+ * moment ago, so the lines of such a share keep their first call, and no other that has to wait for long.
+ */
+export class RecentOutages {
+  readonly #byShare = new Map<number, { fromMs: number; untilMs: number; lastRefusalMs: number }>();
+
+  /** Tells whether a call that has waited so long for keys of the share is refused. */
+  refuses(share: number, waitedMs: number): boolean {
+    const outage = this.#byShare.get(share) ?? this.#byShare.get(ALL_SHARES);
+    if (!outage || waitedMs <= TUNING.queueingMs) return false;
+    outage.lastRefusalMs = performance.now();
+    return true;
+  }
+
+  /**
+   * Notes the outages that go on, and forgets those that are over. One goes on until the view moves again, and is over once the
+   * lines have been quick for a while. At the latest, that is after as long again, or after a slow spell.
+   */
+  review(connection: Connection, viewStandsStill: boolean): void {
+    const nowMs = performance.now();
+    if (!connection.takesCommits) this.#prolong(ALL_SHARES, nowMs);
+    for (const share of connection.unavailable) this.#prolong(share, nowMs);
+    for (const [share, { fromMs, untilMs, lastRefusalMs }] of this.#byShare) {
+      const isOver =
+        nowMs - lastRefusalMs > 2 * TUNING.staleViewMs || nowMs - untilMs > Math.min(untilMs - fromMs, TUNING.slowSpellMs);
+      if (viewStandsStill) this.#prolong(share, nowMs);
+      else if (isOver) this.#byShare.delete(share);
+    }
+  }
+
+  #prolong(share: number, nowMs: number): void {
+    const fromMs = this.#byShare.get(share)?.fromMs ?? nowMs;
+    this.#byShare.set(share, { fromMs, untilMs: nowMs, lastRefusalMs: nowMs });
+  }
+}

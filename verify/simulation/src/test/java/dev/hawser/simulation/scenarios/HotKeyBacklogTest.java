@@ -1,0 +1,177 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Weather;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Sixty processes each start five calls a second on a few hot keys, which can take about a third more. Each second of backlog
+ * therefore takes three to work off. The queues are at the leader, and each process has only a few calls in any of them.
+ */
+class HotKeyBacklogTest {
+    private static final int PROCESSES = 60;
+    private static final int KEYS = 7;
+    private static final Weather USUAL = Weather.calm(3_000);
+    private static final Weather COLD = Weather.calm(30_000);
+
+    private static final class Call {
+        final Writer writer;
+        final long startMicros;
+        long tookMicros = Long.MAX_VALUE;
+
+        @Nullable
+        Outcome<?> outcome;
+
+        Call(Writer writer, long startMicros) {
+            this.writer = writer;
+            this.startMicros = startMicros;
+        }
+
+        boolean hasCommitted() {
+            return outcome instanceof Outcome.Committed;
+        }
+    }
+
+    private final Scenario story = new Scenario(3, 3, 3);
+    private final Writers crowd = new Writers(story, PROCESSES);
+    private final Dice dice = new Dice(1);
+
+    @Test
+    void afterAnOutageTheCallsOfTheColdSecondsLeaveNoBacklogAndEveryProcessIsServedMeanwhile() {
+        story.cluster.network().setWeather(USUAL);
+        offer(15);
+        List<Call> calm = offer(5);
+        takeTheStoresAway();
+
+        story.cluster.network().setWeather(COLD);
+        List<Call> recovering = offer(3);
+        story.cluster.network().setWeather(USUAL);
+        recovering.addAll(offer(2));
+        List<Call> normal = offer(3);
+        List<Call> later = offer(25);
+        story.passMillis(10_000);
+
+        assertThat(normal).allMatch(Call::hasCommitted);
+        assertThat(later).allMatch(Call::hasCommitted);
+        assertThat(p99Millis(normal)).isLessThan(2 * p99Millis(calm));
+        assertThat(recovering.stream().filter(Call::hasCommitted).map(call -> call.writer))
+                .containsAll(crowd.all);
+    }
+
+    @Test
+    void theSameSlowSecondsWithoutAnOutageRefuseNothing() {
+        story.cluster.network().setWeather(USUAL);
+        offer(15);
+
+        story.cluster.network().setWeather(COLD);
+        List<Call> calls = offer(3);
+        story.cluster.network().setWeather(USUAL);
+        calls.addAll(offer(10));
+        story.passMillis(10_000);
+
+        assertThat(calls).allMatch(Call::hasCommitted);
+    }
+
+    @Test
+    void anOverloadIsRefusedFairlyAndDoesNotWaitOutItsDeadline() {
+        story.cluster.network().setWeather(USUAL);
+        offer(15);
+
+        offer(8, 30);
+        List<Call> calls = offer(8, 30);
+        offer(1);
+        story.passMillis(10_000);
+
+        assertThat(calls)
+                .allMatch(call -> call.hasCommitted()
+                        || (call.outcome instanceof Outcome.Refused<?> refused
+                                && refused.reason() == RefusalReason.OVERLOADED));
+        assertThat(p99Millis(calls)).isLessThan(5_000);
+        assertThat(calls).filteredOn(Call::hasCommitted).hasSizeGreaterThan(8 * 360);
+        assertThat(crowd.all)
+                .allSatisfy(writer -> assertThat(calls)
+                        .filteredOn(call -> call.writer == writer && call.hasCommitted())
+                        .hasSizeGreaterThan(20));
+    }
+
+    @Test
+    void aBurstOnlyWaits() {
+        story.cluster.network().setWeather(USUAL);
+        offer(15);
+
+        List<Call> calls = offer(1, 30);
+        calls.addAll(offer(10));
+        story.passMillis(10_000);
+
+        assertThat(calls).allMatch(Call::hasCommitted);
+    }
+
+    @Test
+    void writersWithOneCallEachAreRefusedNothingAfterAnOutageHoweverLongTheirQueue() {
+        takeTheStoresAway();
+        story.passMillis(500);
+        story.cluster.network().setWeather(USUAL);
+
+        crowd.repeat("storm", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
+        story.passMillis(4_000);
+        crowd.finish();
+
+        assertThat(crowd.longestWaitMillis()).isGreaterThan(500);
+        assertThat(crowd.fewestCommits()).isGreaterThanOrEqualTo(3);
+    }
+
+    /** Returns once the stores are back, and every process has heard so. */
+    private void takeTheStoresAway() {
+        story.cluster.stores().forEach(SimulatedServer::kill);
+        offer(8);
+        story.cluster.stores().forEach(SimulatedServer::start);
+        story.cluster.await(
+                () -> crowd.all.stream()
+                        .allMatch(writer -> writer.client.hawser().state() == ConnectionState.CONNECTED),
+                Micros.ofSeconds(10),
+                () -> "every group has a leader");
+    }
+
+    private List<Call> offer(int seconds) {
+        return offer(seconds, 5);
+    }
+
+    private List<Call> offer(int seconds, int perProcessAndSecond) {
+        List<Call> calls = new ArrayList<>();
+        for (int millis = 0; millis < 1_000 * seconds; millis++) {
+            for (int i = 0; i < perProcessAndSecond; i += 5) {
+                if (dice.chance(PROCESSES * 5 / 1_000.0)) {
+                    calls.add(start(dice.pick(crowd.all), "key" + dice.between(1, KEYS)));
+                }
+            }
+            story.passMillis(1);
+        }
+        return calls;
+    }
+
+    private Call start(Writer writer, String key) {
+        var call = new Call(writer, story.cluster.timeline().nowMicros());
+        writer.client.when(
+                writer.client.hawser().runAsync(tx -> writer.rewrite(tx, "share0", key)), (outcome, failure) -> {
+                    call.outcome = outcome;
+                    call.tookMicros = story.cluster.timeline().nowMicros() - call.startMicros;
+                });
+        return call;
+    }
+
+    private static long p99Millis(List<Call> calls) {
+        long[] micros =
+                calls.stream().mapToLong(call -> call.tookMicros).sorted().toArray();
+        return micros[micros.length * 99 / 100] / 1_000;
+    }
+}
