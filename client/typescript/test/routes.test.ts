@@ -133,3 +133,21 @@ test('after an outage the process is back at the gateway that has its shares', a
   await pass(2000);
   expect(present()).toBe(first.host);
 });
+
+test('a refusal says how every gateway has failed since the last welcome', async () => {
+  const { connection, frozen, refusing, links } = await start(['a:1', 'b:1']);
+  frozen.add('a:1');
+  refusing.add('b:1');
+  await pass(10_000);
+
+  expect(connection.refusal().message).toBe(
+    'Gateway ws://a:1/hawser failed: it does not answer. Gateway ws://b:1/hawser says: cut off.',
+  );
+
+  refusing.clear();
+  await pass(10_000);
+  links.findLast((link) => link.isOpen)!.say(new Writer().byte(2).byte(TRY_ELSEWHERE).string('closing'));
+  await pass(1);
+
+  expect(connection.refusal().message).toBe('Gateway ws://b:1/hawser says: closing.');
+});

@@ -12,7 +12,7 @@ import { Waking } from './waking.js';
 
 /**
  * - `connected`: a gateway is answering.
- * - `degraded`: it cannot reach the group of some open share. Commits to that share are refused, and the view stands still.
+ * - `degraded`: it cannot reach the group of some open share. Commits to that share are refused, and the view moves on with the others.
  * - `disconnected`: none is answering, and the client keeps trying. Snapshots can be read; commits are refused.
  * - `closed`: the connection has ended for good.
  */
@@ -49,6 +49,8 @@ export class Connection {
   readonly #waking = new Waking(DISCONNECTED_TICKS - 1);
   readonly #addresses: Addresses;
   readonly #chooser: RouteChooser;
+  /** How each gateway last failed, since the last welcome. */
+  readonly #failures = new Map<string, string>();
   #trouble: Problem;
   #session: Session | undefined;
   #ticker: ReturnType<typeof setInterval> | undefined;
@@ -174,7 +176,8 @@ export class Connection {
         onBroken: (why) => this.#onBroken(why),
       });
     } catch (failure) {
-      this.#abandon({ code: 'unavailable', text: `Gateway ${url} could not be dialled: ${failure}` });
+      this.#noteFailure(url, { code: 'unavailable', text: `Gateway ${url} could not be dialled: ${failure}` });
+      this.#dialAgain();
     }
   }
 
@@ -249,7 +252,7 @@ export class Connection {
     if (!session.isWelcomed && message.kind !== 'welcome') return this.#fail('a session starts with a welcome');
     if (this.#onlyAsks) {
       this.#addresses.onOutageOver();
-      return this.#abandon(this.#trouble, 0);
+      return this.#dialAgain(0);
     }
     this.#chooser.onHeard();
     if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
@@ -259,6 +262,7 @@ export class Connection {
       }
       this.#cluster = message.cluster;
       this.#addresses.onWelcomed();
+      this.#failures.clear();
       session.isWelcomed = true;
       if (this.urls.length > 1) this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
     } else if (message.kind === 'closing') {
@@ -293,12 +297,22 @@ export class Connection {
     this.#abandon({ code: 'unavailable', text: `Gateway ${this.#session?.url} failed: ${why}.` });
   }
 
-  #abandon(problem: Problem, pauseMs = this.#addresses.failAndDrawMs()): void {
+  #abandon(problem: Problem, pauseMs?: number): void {
+    if (this.#session) this.#noteFailure(this.#session.url, problem);
+    this.#dialAgain(pauseMs);
+  }
+
+  /** The latest failure is often of a server that is down, and alone would hide what a running one has said. */
+  #noteFailure(url: string, { code, text }: Problem): void {
+    this.#failures.set(url, text.endsWith('.') ? text : `${text}.`);
+    this.#trouble = { code, text: [...this.#failures.values()].sort().join(' ') };
+  }
+
+  #dialAgain(pauseMs = this.#addresses.failAndDrawMs()): void {
     if (this.state === 'closed') return;
     this.#chooser.onSessionEnded();
     this.#session?.close();
     this.#session = undefined;
-    this.#trouble = problem;
     this.#redial = setTimeout(() => this.#dial(), pauseMs);
     this.listener.onSessionLost();
   }

@@ -76,7 +76,7 @@ public final class HawserClient implements Hawser {
     }
 
     String trouble() {
-        return engine.connection.troubleByAddress();
+        return engine.connection.trouble().text();
     }
 
     @Override

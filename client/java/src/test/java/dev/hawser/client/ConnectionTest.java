@@ -65,6 +65,33 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void aRefusalSaysHowEveryGatewayFailed() {
+        gateway.down.addAll(List.of("a:1", "b:1", "learned:1"));
+        gateway.send(new ToProcess.Gateways(List.of("learned:1")));
+        gateway.breakLink();
+        loop.passMillis(5_000);
+
+        assertThat(done(rewriteSlot("!")))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.message())
+                                .contains("Gateway a:1 failed", "Gateway b:1 failed", "Gateway learned:1 failed"));
+    }
+
+    @Test
+    void theFailuresOfAnOutageAreForgottenWhenItEnds() {
+        gateway.down.addAll(List.of("a:1", "b:1"));
+        gateway.breakLink();
+        loop.passMillis(5_000);
+        gateway.down.remove("a:1");
+        loop.passMillis(5_000);
+
+        gateway.send(new ToProcess.Goodbye(new Problem(Problem.Code.TRY_ELSEWHERE, "it is shutting down")));
+
+        assertThat(client.trouble()).isEqualTo("Gateway a:1 says: it is shutting down.");
+    }
+
+    @Test
     void framesAloneDoNotHideACutOnTheWayOut() {
         gateway.answering = false;
         for (int time = 101; time <= 114; time++) {

@@ -41,10 +41,13 @@ public final class Connection {
         this.loop = loop;
         this.dialer = dialer;
         this.listener = listener;
-        health = new Health(loop, tuning, probes, listener::onState);
+        failures = new SessionFailures(settings.addresses());
+        health = new Health(loop, tuning, probes, state -> {
+            failures.onState(state);
+            listener.onState(state);
+        });
         tokens = new Tokens(settings.token(), settings.executor(), loop);
         redial = new Alarm(loop, this::dial);
-        failures = new SessionFailures(settings.addresses());
     }
 
     public void start() {
@@ -57,14 +60,9 @@ public final class Connection {
         return health.state();
     }
 
-    /** Returns why the last session ended, or could not be had. Any thread may call it. */
+    /** Returns why the last session ended, and how each try for another has failed. Any thread may call it. */
     public Problem trouble() {
-        return failures.latest();
-    }
-
-    /** Says how each given address last failed, as one that is down could hide the reason. Any thread may call it. */
-    public String troubleByAddress() {
-        return failures.byAddress();
+        return failures.trouble();
     }
 
     public ConnectionTuning tuning() {
@@ -290,6 +288,7 @@ public final class Connection {
         }
         cluster = welcome.cluster();
         addresses().onWelcomed();
+        failures.onWelcomed();
         learn(welcome.gateways());
         if (!settings.addresses().equals(List.of(from.address()))) {
             send(new ToGateway.MayMove(settings.addresses()));
@@ -330,7 +329,7 @@ public final class Connection {
     }
 
     private void abandon(Session lost, Problem problem) {
-        failures.onLost(lost, addresses().isGiven(lost.address()), problem, loop.nowMicros());
+        failures.onLost(lost, problem, loop.nowMicros());
         endSession(lost);
         tokens.refresh();
         redial.ringBy(loop.nowMicros() + addresses().failAndDrawMicros());

@@ -140,7 +140,7 @@ final class RecordCodec implements FieldsCodec {
         } catch (MalformedException e) {
             throw new MappingException(
                     "The stored value of " + describe(component.name()) + " does not fit its type: " + e.getMessage()
-                            + ". To change a field's type, give the field a new name.",
+                            + ". Either its writer has the wrong type, or the field's type has changed, which takes a new name.",
                     e);
         }
     }

@@ -53,6 +53,14 @@ class WrongTypesTest extends TwoProcesses {
     }
 
     @Test
+    void aFieldThatWasWrittenWithAnotherTypeIsNamedWithBothLikelyCauses() throws Exception {
+        record Careless(String number, double weight) {}
+        us.run(tx -> yard.map("boxes", Careless.class).put(tx, "a", new Careless("X", 12.5)));
+
+        assertFails(tx -> boxes().get(tx, "a"), "Box.weight", "its writer has the wrong type", "type has changed");
+    }
+
+    @Test
     void anUnreadableHeadOfAQueueCanBeDiscarded() throws Exception {
         SharedQueue<Box> gate = yard.queue("gate", Box.class);
         us.run(tx -> {

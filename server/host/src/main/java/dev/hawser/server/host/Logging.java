@@ -16,6 +16,8 @@ public final class Logging {
         System.setProperty(PREFIX + "log.dev.hawser", level);
         // MicroRaft warns of every election and missed heartbeat, which are routine.
         System.setProperty(PREFIX + "log.io.microraft", debugging ? "info" : "error");
+        // Commands report a lost connection themselves, and those that make faults run thousands of clients.
+        System.setProperty(PREFIX + "log.dev.hawser.client.connection.Connection", debugging ? level : "error");
         // Netty warns on a machine that has only a loopback, though it does as well with a random id.
         setDefault("log.io.netty.util.internal.MacAddressUtil", "error");
         setDefault("showDateTime", "true");

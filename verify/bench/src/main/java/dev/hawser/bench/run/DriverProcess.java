@@ -32,6 +32,7 @@ final class DriverProcess implements AutoCloseable {
                 .jvmOptions(
                         "-Xmx" + heapMib(assignment) + "m",
                         "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+                        "-Dorg.slf4j.simpleLogger.log.dev.hawser.client.connection.Connection=error",
                         "-Dhawser.client.loops=" + cores,
                         "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + Math.max(2, cores))
                 .jvmOptions(jvmOptions)
