@@ -28,7 +28,7 @@ export class Share {
   }
 
   /** A map that is used with another type of key than it holds throws a `MappingError`. */
-  map<V>(name: string, keys?: 'string' | 'uuid'): SharedMap<string, V>;
+  map<V, K extends string = string>(name: string, keys?: 'string' | 'uuid'): SharedMap<K, V>;
   map<V>(name: string, keys: 'integer'): SharedMap<number, V>;
   map<V>(name: string, keys: 'bigint'): SharedMap<bigint, V>;
   map<V, K extends Tuple = Tuple>(name: string, keys: 'tuple'): SharedMap<K, V>;

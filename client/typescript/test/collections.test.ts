@@ -1,4 +1,4 @@
-import { expect, test } from 'vitest';
+import { expect, expectTypeOf, test } from 'vitest';
 import { Decimal, follow, Instant, Opaque, type ReadContext, type Ref, type Transaction, Uuid } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
@@ -246,4 +246,17 @@ test('a live query runs again only for what it has read', async () => {
   stop();
   await hawser.transact((tx) => slots.delete(tx, 'a'));
   expect(results).toHaveLength(3);
+});
+
+test('the keys of a map can be a union of strings, as for a Java enum', async () => {
+  type Deck = 'UPPER' | 'LOWER';
+  const { hawser, share } = await start('decks');
+  const limits = share.map<number, Deck>('limits');
+  await hawser.transact((tx) => limits.put(tx, 'UPPER', 40));
+
+  const decks = limits.keys(hawser.snapshot());
+
+  expect(decks).toEqual(['UPPER']);
+  expectTypeOf(decks).toEqualTypeOf<Deck[]>();
+  expectTypeOf(share.map('untyped').keys).returns.toEqualTypeOf<string[]>();
 });

@@ -10,7 +10,7 @@ async function boxesIn(hawser: Hawser, share: string): Promise<Boxes> {
   return (await hawser.create(share)).map('boxes');
 }
 
-function save(hawser: Hawser, boxes: Boxes, version: string | undefined, owner: string) {
+function save(hawser: Hawser, boxes: Boxes, version: string | null | undefined, owner: string) {
   return hawser.tryTransact((tx) => {
     boxes.onlyIfVersion(tx, 'a', version);
     boxes.put(tx, 'a', { owner });
@@ -29,6 +29,14 @@ test('of two saves of one form only the first commits', async () => {
   expect(await save(hawser, boxes, shown, 'Bolt')).toMatchObject({ status: 'committed' });
   expect(await save(hawser, boxes, shown, 'Cord')).toMatchObject({ status: 'aborted', reason: 'guardFailed' });
   expect(boxes.get(hawser.snapshot(), 'a')).toEqual({ owner: 'Bolt' });
+});
+
+test('null, as JSON and Java give it, also stands for no entry', async () => {
+  const hawser = await cluster.connect();
+  const boxes = await boxesIn(hawser, 'json');
+
+  expect(await save(hawser, boxes, null, 'Acme')).toMatchObject({ status: 'committed' });
+  expect(await save(hawser, boxes, null, 'Bolt')).toMatchObject({ status: 'aborted', reason: 'guardFailed' });
 });
 
 test('a version that is newer than the copy passes', async () => {

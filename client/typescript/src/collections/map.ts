@@ -145,9 +145,9 @@ export class SharedMap<K, V> extends SharedCollection {
     return versionOf(this.reader(context).get(this.#encode(key)));
   }
 
-  /** Lets the transaction commit only if the entry has this version just before it, or for undefined, if there is none. */
-  onlyIfVersion(tx: Transaction, key: K, version: string | undefined): void {
-    requireVersion(this.writer(tx), this.#encode(key), version);
+  /** Lets the transaction commit only if the entry has this version just before it, or for null or undefined, if there is none. */
+  onlyIfVersion(tx: Transaction, key: K, version: string | null | undefined): void {
+    requireVersion(this.writer(tx), this.#encode(key), version ?? undefined);
   }
 
   #encode(key: K): Key {

@@ -1,5 +1,7 @@
 import type { Key } from '../kernel/keys.js';
 
+const NANOS_PER_SECOND = 1_000_000_000n;
+
 /** A `java.util.UUID` as a value. As the key of a map or the element of a shared set, a UUID is just its text. */
 export class Uuid {
   readonly text: string;
@@ -23,6 +25,10 @@ export class Uuid {
   toString(): string {
     return this.text;
   }
+
+  toJSON(): string {
+    return this.toString();
+  }
 }
 
 /** A `java.time.Instant`, which is finer than a `Date`. A `Date` may be written too, and is read back as this. */
@@ -42,6 +48,17 @@ export class Instant {
   toDate(): Date {
     return new Date(Number(this.seconds) * 1000 + Math.floor(this.nanos / 1e6));
   }
+
+  /** Returns the time in ISO 8601. Beyond the range of a `Date`, it returns the distance from 1970. */
+  toString(): string {
+    const date = this.toDate();
+    if (Number.isNaN(date.getTime())) return `${new Duration(this.seconds, this.nanos)} since 1970`;
+    return date.toISOString().replace(/\.\d+/, fractionOf(this.nanos));
+  }
+
+  toJSON(): string {
+    return this.toString();
+  }
 }
 
 /** A `java.time.Duration`. */
@@ -51,6 +68,17 @@ export class Duration {
     readonly nanos = 0,
   ) {
     checkNanos(nanos);
+  }
+
+  /** Returns the seconds in ISO 8601, such as `PT90.5S`, which Java's `Duration.parse` reads. */
+  toString(): string {
+    const nanos = BigInt(this.seconds) * NANOS_PER_SECOND + BigInt(this.nanos);
+    const [sign, size] = nanos < 0n ? ['-', -nanos] : ['', nanos];
+    return `PT${sign}${size / NANOS_PER_SECOND}${fractionOf(Number(size % NANOS_PER_SECOND))}S`;
+  }
+
+  toJSON(): string {
+    return this.toString();
   }
 }
 
@@ -62,6 +90,10 @@ export class Decimal {
 
   toString(): string {
     return this.text;
+  }
+
+  toJSON(): string {
+    return this.toString();
   }
 }
 
@@ -86,4 +118,8 @@ export class Ref<T = unknown> {
 function checkNanos(nanos: number): void {
   if (!Number.isInteger(nanos) || nanos < 0 || nanos >= 1e9)
     throw new RangeError(`${nanos} ns is no part of a second.`);
+}
+
+function fractionOf(nanos: number): string {
+  return nanos === 0 ? '' : `.${String(nanos).padStart(9, '0').replace(/0+$/, '')}`;
 }
