@@ -7,6 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.support.BeanDefinitionRegistry;
 import org.springframework.beans.factory.support.RootBeanDefinition;
+import org.springframework.boot.logging.LogLevel;
+import org.springframework.boot.logging.LoggingSystem;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.test.context.ContextConfigurationAttributes;
 import org.springframework.test.context.ContextCustomizer;
@@ -17,6 +19,7 @@ import org.springframework.test.context.TestContextAnnotationUtils;
 /** Carries out {@link AutoConfigureTestCluster}. Spring finds it through {@code spring.factories}. */
 final class TestClusterCustomizerFactory implements ContextCustomizerFactory {
     private static final String CLUSTER_BEAN = "hawserTestCluster";
+    private static final String RAFT_LOGGER = "io.microraft";
 
     @Override
     public @Nullable ContextCustomizer createContextCustomizer(
@@ -29,6 +32,7 @@ final class TestClusterCustomizerFactory implements ContextCustomizerFactory {
     private record Customizer(int servers, boolean secured) implements ContextCustomizer {
         @Override
         public void customizeContext(ConfigurableApplicationContext context, MergedContextConfiguration configuration) {
+            quietenRaft(context);
             var cluster = new RootBeanDefinition(TestCluster.class, this::startCluster);
             cluster.setDestroyMethodName("close");
             var details = new RootBeanDefinition(
@@ -39,6 +43,13 @@ final class TestClusterCustomizerFactory implements ContextCustomizerFactory {
             var registry = (BeanDefinitionRegistry) context.getBeanFactory();
             registry.registerBeanDefinition(CLUSTER_BEAN, cluster);
             registry.registerBeanDefinition("hawserTestClusterConnectionDetails", details);
+        }
+
+        /** MicroRaft logs hundreds of lines for the elections of one start, which would bury the application's own. */
+        private static void quietenRaft(ConfigurableApplicationContext context) {
+            if (!context.getEnvironment().containsProperty("logging.level." + RAFT_LOGGER)) {
+                LoggingSystem.get(Customizer.class.getClassLoader()).setLogLevel(RAFT_LOGGER, LogLevel.ERROR);
+            }
         }
 
         private TestCluster startCluster() {
