@@ -70,6 +70,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [versions](versions.md) | How do we know that a format has changed? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |
 | [operator-drill](operator-drill.md) | What happens when a stranger follows the operations guide under load? |
+| [new-user-trial](new-user-trial.md) | What happens when a stranger writes a service and a page from the documents alone? |
 | [containers](containers.md) | Who creates a cluster of containers, and why did a restarted one take 30 s? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |

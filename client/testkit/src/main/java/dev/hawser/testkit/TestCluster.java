@@ -94,7 +94,10 @@ public final class TestCluster implements AutoCloseable {
         return builder;
     }
 
-    /** Starts a server that was stopped, without waiting until it is ready. */
+    /**
+     * Starts a server that was stopped, without waiting until it is ready. If two of three were stopped, the cluster goes on only once both
+     * are back.
+     */
     public synchronized void startServer(int server) {
         if (!running.containsKey(server)) {
             running.put(server, HostedServer.start(folder.config(server), failure -> onFailure(server, failure)));
