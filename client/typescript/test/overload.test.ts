@@ -63,7 +63,8 @@ test('callers that try again at once are not taken for an overload that never en
   await cluster.offer(2, 2);
   await cluster.offer(10, 10);
   const keepInProgress = async (seconds: number) => {
-    for (let ms = 0; ms < 1000 * seconds; ms += STEP_MS) await cluster.offer(200 - cluster.inProgress(), STEP_MS / 1000);
+    for (let ms = 0; ms < 1000 * seconds; ms += STEP_MS)
+      await cluster.offer(200 - cluster.inProgress(), STEP_MS / 1000);
   };
   await keepInProgress(20);
   const refusedBefore = cluster.count('refused');

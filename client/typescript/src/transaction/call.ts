@@ -317,7 +317,9 @@ export class Call<T> {
     if (overrun) return overrun;
     const firstLossMs = (this.#firstLossMs ??= performance.now());
     if (!this.#ticket && !this.longRunning && lostOn.share !== 0) {
-      const ticket = (this.#ticket = this.calls.lines.join(lostOn.share, lostOn.key, firstLossMs, () => this.waiter.check()));
+      const ticket = (this.#ticket = this.calls.lines.join(lostOn.share, lostOn.key, firstLossMs, () =>
+        this.waiter.check(),
+      ));
       if (!ticket.isFirst) {
         // Its rank would put it ahead of other processes, which wait at the leader while this one has its turn.
         this.#turn.end();

@@ -79,7 +79,12 @@ export class Lines {
     };
   }
 
-  #retryAfterMsIfRefused(share: number, line: Map<Member, unknown>, member: Member, deadlineMs: number): number | undefined {
+  #retryAfterMsIfRefused(
+    share: number,
+    line: Map<Member, unknown>,
+    member: Member,
+    deadlineMs: number,
+  ): number | undefined {
     const [first = member] = line.keys();
     if (first === member) return undefined;
     const nowMs = performance.now();

@@ -32,7 +32,8 @@ export class RecentOutages {
     for (const share of connection.unavailable) this.#prolong(share, nowMs);
     for (const [share, { fromMs, untilMs, lastRefusalMs }] of this.#byShare) {
       const isOver =
-        nowMs - lastRefusalMs > 2 * TUNING.staleViewMs || nowMs - untilMs > Math.min(untilMs - fromMs, TUNING.slowSpellMs);
+        nowMs - lastRefusalMs > 2 * TUNING.staleViewMs ||
+        nowMs - untilMs > Math.min(untilMs - fromMs, TUNING.slowSpellMs);
       if (viewStandsStill) this.#prolong(share, nowMs);
       else if (isOver) this.#byShare.delete(share);
     }

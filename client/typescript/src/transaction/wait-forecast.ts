@@ -73,7 +73,11 @@ export class WaitForecast {
     const isLasting = periods >= PERIODS;
     if (!this.#mayRefuse || (this.#mostServed === 0 && !isLasting)) return 0;
     const excess = isLasting ? this.#sinceGrowing.growth : this.#excessOver(this.capacityPerMs);
-    return firstWaitedMs * Math.min(periods - PERIODS_OF_A_TREND, PERIODS) * Math.min(1, excess / Math.max(1, this.#sinceGrowing.inHand));
+    return (
+      firstWaitedMs *
+      Math.min(periods - PERIODS_OF_A_TREND, PERIODS) *
+      Math.min(1, excess / Math.max(1, this.#sinceGrowing.inHand))
+    );
   }
 
   /** Returns when a call that is refused from such a line should be tried again. */
