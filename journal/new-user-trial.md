@@ -39,6 +39,8 @@ Every 50 ms the page's count of a customer's seats, from its index, was compared
 | In TypeScript, `onlyIfVersion` with null, which is what Java and JSON give for no version, always failed. | It takes null. |
 | A list with a map's name was silently empty, and an `update` of a missing key failed a guard that nobody had set. | The guide says both. |
 
+With these changes the same service and page were run again through the same kills, with the same outcomes. The page's refusal and the service's log now named the cause, and the test printed 88 lines.
+
 ## Choices
 
 **Whose words a refusal carries.** We could have preferred a gateway that answered to those that did not. But its words may be old, such as "shutting down", and choosing needs a rule. The Java client already listed all gateways when it could not connect at all,
