@@ -1,6 +1,6 @@
 # Is 0.3.0 smaller than 0.2.0?
 
-**No.** It has fewer mechanisms, far fewer fixed numbers and more invariants, but a good deal more code. The aim was half the mechanisms, and we reached about three quarters.
+**No.** It has fewer mechanisms, far fewer fixed numbers and more invariants, but a good deal more code. The aim was half the mechanisms, and four fifths are left.
 
 ## The counts
 
@@ -8,29 +8,29 @@
 
     journal/counts.py 1817023 HEAD
 
-| | `1817023d` | `b1b60a12` |
+| | `1817023d` | `97494880` |
 |---|---|---|
-| Tunables: numbers in the parts' records | 25 | 60 |
-| Named numeric constants | 564 | 440 |
-| ... that are fixed times | 182 | 54 |
-| ... that count ticks or election timeouts | 22 | 49 |
-| Named numeric constants in TypeScript | 55 | 64 |
+| Tunables: numbers in the parts' records | 25 | 62 |
+| Named numeric constants | 564 | 460 |
+| ... that are fixed times | 182 | 53 |
+| ... that count ticks or election timeouts | 22 | 48 |
+| Named numeric constants in TypeScript | 55 | 66 |
 | Invariants | 29 | 48 |
-| Terms in the glossary | 0 | 43 |
-| Class names that are used twice or more | 21 | 18 |
-| Files of the Java library and the server | 525 | 550 |
-| ... their lines | 46,324 | 54,867 |
-| ... without comments, imports and blank lines | 31,409 | 37,227 |
-| ... lines in the packages named `safety` | 0 | 1,956 |
-| ... lines of the gateway | 6,599 | 8,131 |
-| ... lines of the store | 5,848 | 7,281 |
-| ... lines of replication | 5,488 | 6,141 |
-| ... lines of the client's API, mapping and collections | 4,151 | 5,995 |
-| ... lines of the client's transactions | 3,309 | 3,454 |
+| Terms in the glossary | 0 | 44 |
+| Class names that are used twice or more | 21 | 17 |
+| Files of the Java library and the server | 525 | 570 |
+| ... their lines | 46,324 | 57,821 |
+| ... without comments, imports and blank lines | 31,409 | 39,236 |
+| ... lines in the packages named `safety` | 0 | 2,031 |
+| ... lines of the gateway | 6,599 | 8,384 |
+| ... lines of the store | 5,848 | 7,567 |
+| ... lines of replication | 5,488 | 6,250 |
+| ... lines of the client's API, mapping and collections | 4,151 | 6,074 |
+| ... lines of the client's transactions | 3,309 | 3,547 |
 | ... lines of the median file | 70 | 78 |
-| ... lines of the longest file | 342 | 500 |
-| Lines of the TypeScript client | 4,418 | 6,990 |
-| Lines of the command, launcher, test kit and integrations | 3,550 | 4,339 |
+| ... lines of the longest file | 342 | 501 |
+| Lines of the TypeScript client | 4,418 | 7,403 |
+| Lines of the command, launcher, test kit and integrations | 3,550 | 4,592 |
 
 "The Java library and the server" are `core`, `client/java` and `server` without the launcher. Tests and tools are in no row. For 0.2.0 the script comes close to an earlier count by a reviewer: 562 constants, 29 invariants and 525 classes.
 
@@ -64,15 +64,17 @@ These are counted by hand. A mechanism is a policy with state of its own that on
 | Taking the lead from a slow server | One slow leader delayed nearly every view ([slow-leaders](slow-leaders.md)) |
 | Setting a lost group's shares aside | One lost group stopped every view that touched it ([lost-group](lost-group.md)) |
 | Budgets for memory and for an attempt's effort | One client could stop a server ([hostile-clients](hostile-clients.md)) |
+| Balancing by load | Groups and stores that were even in number, but not in traffic |
 
-That makes **26**. Moving and deleting shares are features, and are not counted.
+That makes **27**. Moving and deleting shares are features, and are not counted.
 
 ## Why the code grew
 
-The deletions and the safety core left the lines where they were: 46,400 at `a71663a`. All the growth came afterwards, from the seven new mechanisms and from features.
+The deletions and the safety core left the lines where they were: 46,400 at `a71663a`. All the growth came afterwards, from the eight new mechanisms and from features.
 
 - **The gateway** gained affinity, flow control, filters, shares that are set aside, and its part in moving a share.
-- **The store** gained leases and rests, the bounds on effort, and moving shares.
+- **The store** gained leases and rests, the bounds on effort, and moving and deleting shares.
+- **Placement** gained the balancer.
 - **The client's mapping** gained sealed types, more kinds of keys, Kotlin, and keeping the fields that a program does not know.
 - **Replication** now uses the Raft library through its public API, and handles damaged logs.
 - **The TypeScript client** gained shortcuts, the route chooser, indexes and most of what was added to Java.

@@ -37,6 +37,6 @@ Now every copy goes to the groups that the attempt names. `CommitsTest` has the 
 
 - **About 50 times.** Most belong to sockets, tokens, logs and limits on input, which the simulation does not run or which are no policy. About ten do tune a policy, on the scale of a round trip and not of a tick:
   four in `Margins`, and the slots of `Pacer`, the first check of `Joins`, the gap of `GroupProgress`, the least difference in `SlowLeaders` and the spare part of a lease.
-- **About 30 factors and small counts inside formulas**, such as smoothing, the growth of a back-off or the slack of a placement. As fields they would bring the sum to 90. The simulation does not vary them.
+- **About 30 factors and small counts inside formulas**, such as smoothing, the growth of a back-off or the slack of a placement. The balancer came later, with two tunables and about 15 more such numbers. As fields they would bring the sum to over 100. The simulation does not vary them.
 - **The real mesh** uses the shipped `Silence`, and the TypeScript client has its own constants.
 - **The sizes of replication and the retentions of outcomes** are drawn for the whole cluster, and only from tiny to usual.
