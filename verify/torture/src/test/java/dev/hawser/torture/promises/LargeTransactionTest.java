@@ -1,6 +1,7 @@
 package dev.hawser.torture.promises;
 
 import static dev.hawser.torture.rig.Patience.await;
+import static dev.hawser.torture.rig.Patience.eventually;
 import static dev.hawser.torture.rig.Patience.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ class LargeTransactionTest {
                 .toList();
         var firstSight = new CompletableFuture<Snapshot>();
         RIG.own(console.watch(ForkJoinPool.commonPool(), (snapshot, changes) -> {
-            if (manifests.stream().anyMatch(manifest -> manifest.size(snapshot) > 0)) {
+            if (heldBy(snapshot, manifests).stream().anyMatch(manifest -> manifest.size(snapshot) > 0)) {
                 firstSight.complete(snapshot);
             }
         }));
@@ -48,12 +49,27 @@ class LargeTransactionTest {
             }
         });
 
-        Snapshot snapshot = await(firstSight);
-        for (SharedMap<Integer, byte[]> manifest : manifests) {
+        assertWhole(await(firstSight), manifests);
+        eventually("the console holds every share", () -> {
+            Snapshot snapshot = console.snapshot();
+            assertWhole(snapshot, manifests);
+            return snapshot.unavailableShares().isEmpty();
+        });
+        assertThat(terms()).isEqualTo(termsBefore);
+    }
+
+    private static void assertWhole(Snapshot snapshot, List<SharedMap<Integer, byte[]>> manifests) {
+        for (SharedMap<Integer, byte[]> manifest : heldBy(snapshot, manifests)) {
             assertThat(manifest.size(snapshot)).isEqualTo(OBJECTS_PER_SHARE);
             manifest.entries(snapshot).forEach((key, bytes) -> assertThat(bytes).isEqualTo(contents(key)));
         }
-        assertThat(terms()).isEqualTo(termsBefore);
+    }
+
+    /** On starved cores a group can be busy with its part for so long that its share is set aside for a moment. */
+    private static List<SharedMap<Integer, byte[]>> heldBy(Snapshot snapshot, List<SharedMap<Integer, byte[]>> manifests) {
+        return manifests.stream()
+                .filter(manifest -> !snapshot.unavailableShares().contains(manifest.share()))
+                .toList();
     }
 
     private static List<Integer> terms() {
