@@ -55,3 +55,4 @@ large parts. That thread also sends and reads the beats, and 450 ms of silence i
 
 The samples also showed a leader replicating its 6 MB a second time, because the gateway had repeated the part. A leader now answers such a repeat with the vote that it has (`RepeatedPartTest`).
 That is less work, but it did not prevent the elections, and neither did our other two guesses. The test is unchanged. What is left to try is beats that do not share a thread and a connection with the entries, though a leader whose thread hangs must still fall silent.
+That was done later, in [busy-replicas](busy-replicas.md).

@@ -88,7 +88,8 @@ class TroubledProcessTest {
         });
         // Now and then its first attempt slips in between two of the rival's commits, and so needs no turn.
         for (int tries = 0; tries < 4 && !granted.isDone(); tries++) {
-            Job job = story.audit.start(slow, increment, TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(60)));
+            Job job =
+                    story.audit.start(slow, increment, TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(60)));
             while (!granted.isDone() && job.isInFlight()) {
                 story.audit.start(healthy, increment, TransactionOptions.DEFAULT);
                 story.cluster.timeline().runUntil(granted::isDone, Micros.ofMillis(5));

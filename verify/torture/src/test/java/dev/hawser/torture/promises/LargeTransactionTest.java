@@ -66,7 +66,8 @@ class LargeTransactionTest {
     }
 
     /** On starved cores a group can be busy with its part for so long that its share is set aside for a moment. */
-    private static List<SharedMap<Integer, byte[]>> heldBy(Snapshot snapshot, List<SharedMap<Integer, byte[]>> manifests) {
+    private static List<SharedMap<Integer, byte[]>> heldBy(
+            Snapshot snapshot, List<SharedMap<Integer, byte[]>> manifests) {
         return manifests.stream()
                 .filter(manifest -> !snapshot.unavailableShares().contains(manifest.share()))
                 .toList();
