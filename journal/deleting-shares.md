@@ -42,6 +42,8 @@ These were found by reading.
 - A backup could take a cut from before objects were moved out of a share, and leave that share out because it had been deleted since. It now starts again after any deletion.
 - Deleting a large share adds a few bytes to the log, so no checkpoint was due, and the disk kept it. Dropped bytes now count towards the next checkpoint.
 
+The first oracle of the simulation's act read its last snapshot just after resolving, and met a doubt that had yet to be lifted (seed 743). It now reads in a transaction, which waits.
+
 My first test of the disk expected the whole folder to shrink. Only the checkpoint does at once. The log's old segments are shared by all groups, and go as new ones are begun.
 
 ## Limits

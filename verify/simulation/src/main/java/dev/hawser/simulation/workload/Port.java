@@ -90,8 +90,14 @@ public final class Port {
             }
         });
         cluster.await(auditor.open(List.of(QUAY)), limitMicros, "the quay opens");
-        Set<Integer> noted =
-                new TreeSet<>(notesIn(auditor.share(QUAY)).keys(auditor.hawser().snapshot()));
+        // A transaction waits for the doubts of commits that have resolved, but that the quay's group has yet to log.
+        Set<Integer> noted = new TreeSet<>();
+        var reading = auditor.hawser().runAsync(tx -> {
+            noted.clear();
+            noted.addAll(notesIn(auditor.share(QUAY)).keys(tx));
+        });
+        Outcome<?> read = cluster.await(reading, limitMicros, "the quay is read");
+        Violation.require(read instanceof Outcome.Committed, () -> "the quay could not be read: " + read);
         noted.removeAll(expired);
         Violation.require(
                 noted.equals(committed), () -> "the quay has " + noted + ", but these committed: " + committed);

@@ -48,18 +48,18 @@ public final class Validator {
      * answer is final only once a batch that was proposed after the attempt's arrival has raised that.
      */
     public @Nullable Obstacle validate(Attempt attempt) {
-        // This comes first, as a snapshot of a share that is elsewhere may lie beyond all of this group's times.
+        // These come first, as a snapshot of a share that is or was elsewhere may lie beyond all of this group's times.
+        for (Part part : attempt.parts()) {
+            if (state.deleted.contains(part.share())) {
+                return Obstacle.lasting(Denial.Reason.SHARE_DELETED, part.share(), Key.EMPTY);
+            }
+        }
         Obstacle absence = state.moves.absenceIn(attempt);
         if (absence != null) {
             return absence;
         }
         if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + TxId.BIRTH_SLACK_MICROS) {
             return new Obstacle(Denial.of(Denial.Reason.IMPOSSIBLE_TIME), false);
-        }
-        for (Part part : attempt.parts()) {
-            if (state.deleted.contains(part.share())) {
-                return Obstacle.lasting(Denial.Reason.SHARE_DELETED, part.share(), Key.EMPTY);
-            }
         }
         Obstacle obstacle = staleRead(attempt);
         if (obstacle == null) {
