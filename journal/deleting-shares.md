@@ -46,6 +46,22 @@ The first oracle of the simulation's act read its last snapshot just after resol
 
 My first test of the disk expected the whole folder to shrink. Only the checkpoint does at once. The log's old segments are shared by all groups, and go as new ones are begun.
 
+## Measured
+
+Three servers and one client process with 200 threads ran on one busy machine. Each thread created a share, committed 1 KB to it and to a lasting counter, and deleted it. A second connection opened every tenth.
+
+| | |
+|---|---|
+| Shares created and deleted | 919,000 in 199 s, with no failure |
+| One deletion alone, median | 5 ms, and 11 ms on servers that had just started |
+| The client's heap, after 5,000 shares and after all | 26 MB both times |
+| Each server's data folder at the end | 151 MB |
+| One server's live heap, at the same two moments | 51 MB and 542 MB |
+
+The large classes in that heap were the Raft logs and the feeds' tails, which have limits of their own. No class had an instance for each share. The run was not long enough to show the heap level off.
+
+Traps 70, 72 and 73 are caught by seeds 20, 71 and 20. Trap 71, which drops a share under a prepared writer, survived 3,000 seeds: the writer still holds the closed time back, so no view is torn. A story catches it instead.
+
 ## Limits
 
 - A gateway that is paused with a request to create a share in its socket may carry that out after the process has done so elsewhere and deleted the share. An empty share of that name then exists again.

@@ -353,8 +353,7 @@ final class Call {
         if (isInFlight() && inStageMicros < calls.tuning.sweepMicros() / 2) {
             // That is nearly every call of a busy process, and nothing can be due for it yet.
             return;
-        }
-        if (isInFlight() && load != Load.NONE && delivery.awaitsLostGroup()) {
+        } else if (isInFlight() && load != Load.NONE && delivery.awaitsLostGroup()) {
             // It may wait until its deadline, and calls on the other shares need its room.
             lines.leave();
             setLoad(Load.NONE);

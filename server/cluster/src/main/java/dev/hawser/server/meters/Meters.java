@@ -36,6 +36,7 @@ public interface Meters {
         REFUSED_LOGIN,
         FORBIDDEN_REQUEST,
         ADMIN_COMMAND,
+        DELETED_SHARE,
         /** The one admin command that programs repeat all day. */
         STATUS_COMMAND
     }

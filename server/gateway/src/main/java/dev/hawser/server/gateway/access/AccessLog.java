@@ -63,6 +63,13 @@ public final class AccessLog {
         }
     }
 
+    /** Notes a deletion that is about to be tried. Applications may make thousands, which must not hide operators' commands. */
+    public void onDeletion(Identity identity, String address, String share) {
+        if (admit(Access.DELETED_SHARE)) {
+            log.info("Deletion of a share by {}: {}", who(identity, address), harmless(share));
+        }
+    }
+
     /** Counts an event, and tells whether to log it. */
     private boolean admit(Access access) {
         meters.count(access);

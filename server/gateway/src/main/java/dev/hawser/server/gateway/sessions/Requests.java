@@ -242,11 +242,7 @@ final class Requests {
                 done.accept(delete.share());
             } else {
                 services.accessLog()
-                        .onAdminCommand(
-                                caller.identity(),
-                                address,
-                                "delete",
-                                found.get(0).name());
+                        .onDeletion(caller.identity(), address, found.get(0).name());
                 services.catalog().delete(delete.share(), loop, done);
             }
         }));
