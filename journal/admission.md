@@ -80,6 +80,28 @@ We first scaled the wait by the process's present pace against its best, and tha
 
 In `HotKeyBacklogTest`, 60 processes offer over four times what some hot keys can take. In the second eight seconds, 5,386 calls ran out of time before. Now none does, the keys serve 395 a second of their 407, and each process has at least 50 commits of a mean of 53.
 
+A second session on the quiet machine, with the same command. By then both sides balanced shares by load, and a turn in several groups let go of the others after 300 ms. The second probably does what narrow first turns did.
+
+| Code | Goodput, thousands a second | Of that run's capacity | Ran out of time | Normal after, s |
+|---|---|---|---|---|
+| A forecast for each line (`03e58c9d`) | 12.4; 16.5 | 94, 89% | 2,752; 10,613 | 4.9; 2.9 |
+| **One for the process** | 13.6; 17.1; 16.5; 15.8 | 92, 91, 91, **84%** | 315; 376; 321; 340 | 2.8; 0.9; 0.9; 1.9 |
+
+So the goodput is back, but these runs cannot tell the two rows apart on it. The shared forecast brings the quicker recovery, and the fewer calls that wait out their deadline. Opens took 62 to 87 ms at p99.
+
+**A dip remains.** In three of the four runs the rate fell to 10,000 to 13,000 for three or four seconds, around the time that the offer passed the capacity. It then ran at 15,000 to 20,000. The fixed second of the first session had no such dip.
+We take it for the price of letting a burst of three seconds through, but have not shown that.
+
+The same session had one run each of `peak --scale 0.25 --warmup 30s --duration 45s`:
+
+| Fault | Servers' memory | Ordinary classes, visible p99 | Header, visible p99 | |
+|---|---|---|---|---|
+| None | +7.4% | 35 to 41 ms | 56 ms | |
+| `pause-consoles` | +8.7% | 132 to 166 ms | 2.5 s | The three worst seconds were the first three, and the pause began at 2.3 s. From the fourth on, the median second had a p99 of about 30 ms, against about 20 |
+| `reconnect` | +7.4% | 61 to 76 ms | 878 calls ran out of time | Views were current after 0.7 s, but service counted as normal only after 21 s. The run was as slow before the fault as after it, and its handoff took 14 ms against 4.6 |
+
+Memory holds. The other two targets are **not shown**, as both runs were slow before their faults began. We did not find out why.
+
 ## Callers that try again
 
 Refusals count as growth, so a thousand callers that each try again after a refusal kept an overload going for ever. In the steady state they cannot be told from a real one. The only way that we found is to stop refusing and look:
