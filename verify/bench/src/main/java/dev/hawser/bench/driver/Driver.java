@@ -95,7 +95,7 @@ final class Driver {
     private void start(Timetable timetable) {
         this.timetable = timetable;
         var sightings = new Sightings(board, workload);
-        sender = new Sender(timetable, workload, measurements, sightings);
+        sender = new Sender(timetable, workload, assignment.plan().traffic(), measurements, sightings);
         if (assignment.idle()) {
             return;
         }

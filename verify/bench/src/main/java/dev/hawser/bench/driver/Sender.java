@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs jobs as transactions, times them, and follows each until it is known whether it was applied. */
@@ -40,6 +41,7 @@ final class Sender {
 
     private final Timetable timetable;
     private final Workload workload;
+    private final Function<Job, String> traffic;
     private final Measurements measurements;
     private final Sightings sightings;
     private final Gaps commitGaps;
@@ -50,9 +52,10 @@ final class Sender {
     private final LongAdder unfinished = new LongAdder();
     private volatile FaultWatch watch = FaultWatch.NONE;
 
-    Sender(Timetable timetable, Workload workload, Measurements measurements, Sightings sightings) {
+    Sender(Timetable timetable, Workload workload, Function<Job, String> traffic, Measurements measurements, Sightings sightings) {
         this.timetable = timetable;
         this.workload = workload;
+        this.traffic = traffic;
         this.measurements = measurements;
         this.sightings = sightings;
         this.commitGaps = new Gaps(timetable);
@@ -221,7 +224,7 @@ final class Sender {
         }
 
         private Bucket secondOf(long nanos) {
-            return measurements.ofSecond((int) Math.floor(timetable.secondsAt(nanos)));
+            return measurements.ofSecond(traffic.apply(job), (int) Math.floor(timetable.secondsAt(nanos)));
         }
 
         private void resolve(TransactionId id) {

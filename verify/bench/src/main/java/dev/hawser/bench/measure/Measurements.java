@@ -11,8 +11,11 @@ import java.util.concurrent.ConcurrentHashMap;
 /** All that a driver, a part or a whole run has found. Any thread may use it. */
 public final class Measurements {
     public final Map<String, Bucket> classes = new ConcurrentHashMap<>();
-    /** Counted from the end of the warm-up. Commits go by when they were confirmed, the rest by intended start. */
-    public final Map<Integer, Bucket> seconds = new ConcurrentHashMap<>();
+    /**
+     * The seconds of each kind of {@linkplain dev.hawser.bench.plan.Plan#traffic traffic}, counted from the end of the warm-up. Commits
+     * go by when they were confirmed, the rest by intended start.
+     */
+    public final Map<String, Map<Integer, Bucket>> seconds = new ConcurrentHashMap<>();
 
     public final Map<Figure, Double> figures = new ConcurrentHashMap<>();
     public final Map<String, Long> unfinishedByReason = new ConcurrentHashMap<>();
@@ -39,8 +42,16 @@ public final class Measurements {
         return duringFault.computeIfAbsent(kind, unused -> new Bucket());
     }
 
-    public Bucket ofSecond(int second) {
-        return seconds.computeIfAbsent(second, unused -> new Bucket());
+    public Bucket ofSecond(String traffic, int second) {
+        return seconds.computeIfAbsent(traffic, unused -> new ConcurrentHashMap<>())
+                .computeIfAbsent(second, unused -> new Bucket());
+    }
+
+    /** Returns the sum of all traffic in one second. */
+    public Bucket totalOfSecond(int second) {
+        var total = new Bucket();
+        seconds.keySet().forEach(traffic -> total.add(ofSecond(traffic, second)));
+        return total;
     }
 
     public void note(Figure figure, double value) {
@@ -56,7 +67,7 @@ public final class Measurements {
 
     public void add(Measurements other) {
         other.classes.forEach((kind, bucket) -> ofClass(kind).add(bucket));
-        other.seconds.forEach((second, bucket) -> ofSecond(second).add(bucket));
+        other.seconds.forEach((traffic, buckets) -> buckets.forEach((second, bucket) -> ofSecond(traffic, second).add(bucket)));
         other.duringFault.forEach((kind, bucket) -> duringFault(kind).add(bucket));
         hotCalls.addAll(other.hotCalls);
         floor.addAll(other.floor);

@@ -1,5 +1,6 @@
 package dev.hawser.bench.plan;
 
+import dev.hawser.bench.workload.Job;
 import dev.hawser.bench.workload.Moves;
 import dev.hawser.bench.workload.Schedule;
 import dev.hawser.bench.workload.Storm;
@@ -7,7 +8,9 @@ import dev.hawser.bench.workload.Workload;
 import dev.hawser.bench.workload.peak.Peak;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +92,15 @@ public record Plan(
             case STORM -> new Storm(run, writers);
             case SCHEDULE -> new Schedule(run, writers);
         };
+    }
+
+    /**
+     * Returns the name under which a job counts in the timeline. With a fault, each class that works on the hot share has its own,
+     * since a hot key can be behind for reasons of its own and would hide how the rest has recovered.
+     */
+    public Function<Job, String> traffic() {
+        OptionalInt hotShare = fault == null ? OptionalInt.empty() : workload().hotShare();
+        return job -> hotShare.isPresent() && job.share() == hotShare.getAsInt() ? job.kind() : "ordinary";
     }
 
     /** Returns the processes that one part runs. They are consecutive, as neighbours watch each other's commits. */

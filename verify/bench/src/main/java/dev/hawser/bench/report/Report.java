@@ -19,6 +19,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The figures of a whole run. {@code docs/benchmarks.md} says what each key means. */
@@ -62,7 +64,7 @@ public final class Report {
         putHandoffs();
         putStages();
         putFault();
-        putTimeline();
+        putTimeline(json, measurements::totalOfSecond);
     }
 
     public JsonNode json() {
@@ -213,8 +215,21 @@ public final class Report {
     }
 
     private void putRecovery() {
+        json.set("recoveryFromSecond", number(figure(Figure.RECOVERY_FROM_SECONDS)));
+        json.set("recoveryMs", number(recoveryMillis(measurements::totalOfSecond)));
+        if (measurements.seconds.size() > 1) {
+            for (String traffic : new TreeSet<>(measurements.seconds.keySet())) {
+                IntFunction<Bucket> ofSecond = second -> measurements.ofSecond(traffic, second);
+                ObjectNode node = json.withObjectProperty("traffic").putObject(traffic);
+                node.set("recoveryMs", number(recoveryMillis(ofSecond)));
+                putTimeline(node, ofSecond);
+            }
+        }
+    }
+
+    private double recoveryMillis(IntFunction<Bucket> ofSecond) {
         List<Recovery.Second> seconds = IntStream.range(0, plan.durationSeconds())
-                .mapToObj(measurements::ofSecond)
+                .mapToObj(ofSecond)
                 .map(second -> new Recovery.Second(
                         Math.max(second.confirm.millisAt(99), second.visible.millisAt(99)), second.unfinished.get()))
                 .toList();
@@ -225,8 +240,7 @@ public final class Report {
             double endMillis = 1e3 * (figure(Figure.FAULT_END_SECONDS) - fromSecond);
             millis = Math.max(millis, endMillis + figure(Figure.CURRENT_AGAIN_MILLIS));
         }
-        json.set("recoveryFromSecond", number(fromSecond));
-        json.set("recoveryMs", number(millis));
+        return millis;
     }
 
     private void putHandoffs() {
@@ -255,10 +269,10 @@ public final class Report {
         node.put("samples", samples.size());
     }
 
-    private void putTimeline() {
-        ArrayNode timeline = json.putArray("timeline");
+    private void putTimeline(ObjectNode node, IntFunction<Bucket> ofSecond) {
+        ArrayNode timeline = node.putArray("timeline");
         for (int second = -plan.warmupSeconds(); second < plan.durationSeconds(); second++) {
-            Bucket bucket = measurements.ofSecond(second);
+            Bucket bucket = ofSecond.apply(second);
             ObjectNode row = timeline.addObject()
                     .put("second", second)
                     .put("commits", bucket.commits.get())

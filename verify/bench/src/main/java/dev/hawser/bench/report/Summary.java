@@ -66,6 +66,8 @@ public final class Summary {
             "           idle: {floor/idle/fourHopMeanMs} ms and {floor/idle/queuedP99Ms} ms",
             "Fairness   Jain's index {jain}",
             "Fault      {fault} from {faultStartSecond} s to {faultEndSecond} s; normal {recoveryMs} ms after {recoveryFromSecond} s",
+            "           ordinary calls {traffic/ordinary/recoveryMs} ms, hotEntry {traffic/hotEntry/recoveryMs}, hotMove"
+                    + " {traffic/hotMove/recoveryMs}, hotHeader {traffic/hotHeader/recoveryMs}",
             "           views current again after {currentAgainMs} ms",
             "           carried {capacityPerSecond}/s; offered {offeredPerSecond}/s, confirmed {goodputPerSecond}/s",
             "Growth     stores added at {faultStartSecond} s; all within 25% of their mean {storesEvenAfterSeconds} s later",

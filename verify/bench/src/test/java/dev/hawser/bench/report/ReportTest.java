@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hawser.bench.measure.Bucket;
+import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.FloorSample;
 import dev.hawser.bench.measure.HotCall;
 import dev.hawser.bench.measure.Json;
@@ -74,6 +75,24 @@ class ReportTest {
         seconds.set(6, new Recovery.Second(20, 1));
 
         assertThat(Recovery.seconds(seconds, 2, 2)).isEqualTo(5);
+    }
+
+    @Test
+    void aHotKeyThatStaysBehindDoesNotHideThatTheRestHasRecovered() throws IOException {
+        var measurements = new Measurements();
+        measurements.note(Figure.FAULT_START_SECONDS, 2);
+        measurements.note(Figure.RECOVERY_FROM_SECONDS, 2);
+        for (int second = 0; second < 10; second++) {
+            measurements.ofSecond("ordinary", second).confirm.recordNanos((second == 2 ? 900 : 20) * MILLI);
+            measurements.ofSecond("hotHeader", second).confirm.recordNanos((second >= 2 ? 900 : 20) * MILLI);
+        }
+        var plan = new Plan("test", Plan.Kind.PEAK, 1, 2, 1, 0, 10, Plan.Fault.RESTART_ALL, 1);
+
+        JsonNode json = report(new PartResult(plan, 0, 1, measurements));
+
+        assertThat(json.at("/traffic/ordinary/recoveryMs").asDouble()).isEqualTo(1_000);
+        assertThat(json.at("/traffic/hotHeader/recoveryMs").asDouble()).isInfinite();
+        assertThat(json.get("recoveryMs").asDouble()).isInfinite();
     }
 
     @Test
