@@ -1,5 +1,7 @@
 import { expect, test, vi } from 'vitest';
 import type { Outcome, Transaction, TransactionId } from '../src/index.js';
+import { Reader } from '../src/kernel/reader.js';
+import { readSent } from './support/scripted-cluster.js';
 import { ScriptedGateway } from './support/scripted-gateway.js';
 
 const YARD_ID = 1;
@@ -187,6 +189,27 @@ test('an object that is wanted too often refuses its own line in good time', asy
 
   expect(outcomes.length).toBeGreaterThan(300);
   expect(outcomes[0]).toMatchObject({ reason: 'overloaded', message: expect.stringContaining('slots/hot') });
+});
+
+test('the gateway hears of refusals with the next probe, and only while they last', async () => {
+  const { gateway, pass, rewrite } = await standingView();
+  const reports = () =>
+    gateway.packets.flatMap((packet) => new Reader(packet).all(readSent)).filter(({ kind }) => kind === 'overloaded')
+      .length;
+  await pass(1000);
+  expect(reports()).toBe(0);
+
+  for (let time = 200; time < 600; time++) {
+    await gateway.endFrame(time);
+    await gateway.deny(rewrite('hot'), 'hot', 7);
+    await pass(STEP_MS);
+  }
+  expect(reports()).toBeGreaterThan(0);
+
+  await pass(11_000);
+  const whileTheyLasted = reports();
+  await pass(2000);
+  expect(reports()).toBe(whileTheyLasted);
 });
 
 test('a share in which ever more calls await turns refuses them in good time', async () => {

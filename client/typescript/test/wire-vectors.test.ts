@@ -79,6 +79,7 @@ const toGateway: ToGateway[] = [
   { kind: 'leave' },
   { kind: 'mayMove', gateways: ['127.0.0.1:7400'] },
   { kind: 'stay' },
+  { kind: 'overloaded' },
   { kind: 'have', view: time },
   { kind: 'askExcerpt', view: time },
   { kind: 'hurry', time },

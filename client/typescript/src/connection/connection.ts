@@ -58,6 +58,7 @@ export class Connection {
   /** During an outage, a session may only ask whether its gateway would take one. */
   #onlyAsks = false;
   #cluster = 0n;
+  #hasOverloadToReport = false;
   #sessionToken = '';
   #unavailable = new Set<number>();
   #silentTicks = DISCONNECTED_TICKS;
@@ -237,12 +238,19 @@ export class Connection {
     this.listener.onTick();
   }
 
+  /** Has the next probe tell the gateway that a call was refused as overload. */
+  reportOverload(): void {
+    this.#hasOverloadToReport = true;
+  }
+
   #probe(): void {
     if (this.#sessionToken !== this.tokens.current) {
       this.#sessionToken = this.tokens.current;
       this.send({ kind: 'renew', token: this.#sessionToken });
     }
     if (this.#session?.isWelcomed) this.#session.giveReceipt();
+    if (this.#hasOverloadToReport) this.send({ kind: 'overloaded' });
+    this.#hasOverloadToReport = false;
     this.send({ kind: 'probe', number: this.probes.next() });
   }
 

@@ -1,6 +1,6 @@
 import { ShareDeletedError, ShareUnavailableError, refusalFor } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
-import { type Aborted, type AbortReason, type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
+import { type Aborted, type AbortReason, type Outcome, type Refused, refused } from '../outcomes.js';
 import { Attempts } from '../safety/attempts.js';
 import type { ShareKey } from '../shortcut/hot-keys.js';
 import { TUNING } from '../tuning.js';
@@ -108,9 +108,7 @@ export class Call<T> {
     if (retryAfterMs === undefined) return;
     const key = this.#setback.status === 'aborted' ? this.#setback.conflict?.key : undefined;
     const cause = `Transactions on ${key ?? 'one object'} are started faster than they can take turns.`;
-    this.#turnedAway = calls.admission.viewStandsStill()
-      ? calls.staleView()
-      : refusedFor(retryAfterMs, 'overloaded', cause);
+    this.#turnedAway = calls.admission.viewStandsStill() ? calls.staleView() : calls.overloaded(cause, retryAfterMs);
     this.#standAside();
   }
 

@@ -106,8 +106,9 @@ export class Calls {
     return this.#isLongWithoutNews(ageMs) || time < this.#overdueCommitTime;
   }
 
-  overloaded(cause: string): Refused {
-    return refusedFor(this.admission.retryAfterMs, 'overloaded', cause);
+  overloaded(cause: string, retryAfterMs = this.admission.retryAfterMs): Refused {
+    this.connection.reportOverload();
+    return refusedFor(retryAfterMs, 'overloaded', cause);
   }
 
   staleView(): Refused {

@@ -36,6 +36,7 @@ export type ToGateway =
   | { kind: 'leave' }
   | { kind: 'mayMove'; gateways: readonly string[] }
   | { kind: 'stay' }
+  | { kind: 'overloaded' }
   | { kind: 'have'; view: number }
   | { kind: 'askExcerpt'; view: number }
   | { kind: 'hurry'; time: number }
@@ -96,6 +97,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(24).list(message.gateways, (to, address) => to.string(address));
     case 'stay':
       return out.byte(17);
+    case 'overloaded':
+      return out.byte(35);
     case 'have':
       return out.byte(14).varint(message.view);
     case 'askExcerpt':

@@ -120,7 +120,7 @@ export const wire = {
   groups: (shares: number[], groups: number[]) => new Writer().byte(22).list(shares, writeInt).list(groups, writeInt),
 };
 
-function readSent(input: Reader) {
+export function readSent(input: Reader) {
   const kind = input.byte();
   switch (kind) {
     case 1:
@@ -178,6 +178,8 @@ function readSent(input: Reader) {
       return { kind: 'mayMove', gateways: input.list(() => input.string()) } as const;
     case 26:
       return { kind: 'receipt', bytes: input.varint() } as const;
+    case 35:
+      return { kind: 'overloaded' } as const;
     default:
       throw new Error(`A scripted server does not expect a message of kind ${kind}.`);
   }

@@ -34,6 +34,7 @@ public final class Connection {
     private @Nullable RouteChooser chooser;
     private @Nullable AddressBook addresses;
     private long cluster;
+    private volatile boolean hasOverloadToReport;
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
         this.settings = settings;
@@ -53,6 +54,11 @@ public final class Connection {
     public void start() {
         ticker = loop.every(tuning.tickMicros(), this::tick);
         dial();
+    }
+
+    /** Has the next probe tell the gateway that a call was refused as overload. Any thread may call it. */
+    public void reportOverload() {
+        hasOverloadToReport = true;
     }
 
     /** Returns the state. Any thread may call it. */
@@ -255,6 +261,10 @@ public final class Connection {
     private void probe() {
         if (session != null) {
             session.giveReceipt();
+        }
+        if (hasOverloadToReport) {
+            hasOverloadToReport = false;
+            send(new ToGateway.Overloaded());
         }
         send(new ToGateway.Probe(probes.next(Moment.now(loop))));
     }

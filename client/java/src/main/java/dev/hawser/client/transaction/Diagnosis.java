@@ -269,6 +269,9 @@ final class Diagnosis {
     }
 
     private Ending refusedFor(long micros, RefusalReason reason, String cause) {
+        if (reason == RefusalReason.OVERLOADED) {
+            calls.connection.reportOverload();
+        }
         var retryAfter = Duration.of(micros, ChronoUnit.MICROS);
         String advice = cause + (cause.endsWith(".") ? "" : ".") + " Try again in " + retryAfter.toMillis() + " ms.";
         return Ending.of(new Outcome.Refused<>(call.publicId, reason, advice, retryAfter));

@@ -199,6 +199,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Goes with a probe if a call has been refused as overload since the last one. Most are refused in the process, where no server sees it. */
+    record Overloaded() implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(35);
+        }
+    }
+
     /** Replaces the session's token with a newer one of the same identity. */
     record Renew(String token) implements ToGateway {
         @Override
@@ -325,6 +333,7 @@ public sealed interface ToGateway extends Message {
             case 8 -> new Resolve(in.readInt(), TxId.read(in));
             case 9 -> new Probe(in.readVarint());
             case 26 -> new Receipt(in.readVarint());
+            case 35 -> new Overloaded();
             case 10 -> new Renew(in.readString());
             case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
             case 12 -> readHello(in).as(Hello.Role.OPERATOR);

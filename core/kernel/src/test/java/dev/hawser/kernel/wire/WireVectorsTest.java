@@ -98,6 +98,7 @@ class WireVectorsTest {
         messages.put("leave", new ToGateway.Leave());
         messages.put("mayMove", new ToGateway.MayMove(List.of("127.0.0.1:7400")));
         messages.put("stay", new ToGateway.Stay());
+        messages.put("overloaded", new ToGateway.Overloaded());
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
         messages.put("hurry", new ToGateway.Hurry(TIME));

@@ -115,6 +115,6 @@ public final class Gateway {
                 .map(GroupProgress::group)
                 .toList();
         return new GatewayReport(
-                0, holdings.shares(), holdings.tailBytes(), 0, 0, new Counts().totals(), List.of(), unreachable);
+                0, 0, holdings.shares(), holdings.tailBytes(), 0, 0, new Counts().totals(), List.of(), unreachable);
     }
 }

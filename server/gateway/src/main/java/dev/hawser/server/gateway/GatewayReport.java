@@ -7,11 +7,13 @@ import java.util.stream.Stream;
 /**
  * What a gateway is doing. The totals run from its start.
  *
+ * @param overloadedSessions those whose processes have had a call refused as overload in the last few seconds
  * @param slowest the sessions whose views are furthest behind, the slowest first
  * @param unreachableGroups the groups in use that have not answered lately
  */
 public record GatewayReport(
         int sessions,
+        int overloadedSessions,
         int sharesHeld,
         long tailBytes,
         int commitsInFlight,
@@ -34,6 +36,7 @@ public record GatewayReport(
     GatewayReport plus(GatewayReport other) {
         return new GatewayReport(
                 sessions + other.sessions,
+                overloadedSessions + other.overloadedSessions,
                 sharesHeld + other.sharesHeld,
                 tailBytes + other.tailBytes,
                 commitsInFlight + other.commitsInFlight,

@@ -150,6 +150,17 @@ final class StatusDigest {
                         .formatted(server.id(), behind));
             }
         }
+        int overloaded = replies.values().stream()
+                .map(reply -> reply.report().gateway())
+                .filter(Objects::nonNull)
+                .mapToInt(GatewayReport::overloadedSessions)
+                .sum();
+        if (overloaded > 0) {
+            problems.add(
+                    ("overload: calls of %d %s are being refused. Their errors say whether a hot object is the cause."
+                                    + " If not, look at the load of those processes and of the servers")
+                            .formatted(overloaded, overloaded == 1 ? "process" : "processes"));
+        }
         for (SlowSubscriber slow : slowest()) {
             GatewayReport.Subscriber subscriber = slow.subscriber();
             if (subscriber.lagMicros() > FAR_BEHIND_MICROS) {

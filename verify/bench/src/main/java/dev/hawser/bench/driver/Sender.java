@@ -52,7 +52,12 @@ final class Sender {
     private final LongAdder unfinished = new LongAdder();
     private volatile FaultWatch watch = FaultWatch.NONE;
 
-    Sender(Timetable timetable, Workload workload, Function<Job, String> traffic, Measurements measurements, Sightings sightings) {
+    Sender(
+            Timetable timetable,
+            Workload workload,
+            Function<Job, String> traffic,
+            Measurements measurements,
+            Sightings sightings) {
         this.timetable = timetable;
         this.workload = workload;
         this.traffic = traffic;

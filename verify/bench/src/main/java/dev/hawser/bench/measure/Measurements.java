@@ -67,7 +67,8 @@ public final class Measurements {
 
     public void add(Measurements other) {
         other.classes.forEach((kind, bucket) -> ofClass(kind).add(bucket));
-        other.seconds.forEach((traffic, buckets) -> buckets.forEach((second, bucket) -> ofSecond(traffic, second).add(bucket)));
+        other.seconds.forEach((traffic, buckets) ->
+                buckets.forEach((second, bucket) -> ofSecond(traffic, second).add(bucket)));
         other.duringFault.forEach((kind, bucket) -> duringFault(kind).add(bucket));
         hotCalls.addAll(other.hotCalls);
         floor.addAll(other.floor);

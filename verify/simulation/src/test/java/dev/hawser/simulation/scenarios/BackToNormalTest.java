@@ -80,8 +80,8 @@ class BackToNormalTest {
     @ParameterizedTest
     @EnumSource(Direction.class)
     void afterAPartitionThatSplitsStoresGatewaysAndProcessesHasHealed(Direction direction) {
-        List<String> hosts = new ArrayList<>(
-                List.of(stores.get(0).host(), stores.get(1).host(), story.gateway().host()));
+        List<String> hosts = new ArrayList<>(List.of(
+                stores.get(0).host(), stores.get(1).host(), story.gateway().host()));
         crowd.all.stream().limit(PROCESSES / 3).forEach(writer -> hosts.add(writer.client.name()));
         Predicate<String> rack = Set.copyOf(hosts)::contains;
 
@@ -111,7 +111,8 @@ class BackToNormalTest {
         SimulatedServer added = story.cluster.addServer(true, false);
         added.start();
         // With more stores than groups, no lead would have to move.
-        awaitStatus(status -> status.settled() && status.servers().size() == story.cluster.servers().size());
+        awaitStatus(status -> status.settled()
+                && status.servers().size() == story.cluster.servers().size());
         admin("drain", Order.forServer(story.leaderOf("share0").id()));
 
         awaitStatus(status -> status.settled() && leadsOf(added, status) > 0);
@@ -176,10 +177,11 @@ class BackToNormalTest {
         String key = "key" + dice.between(1, 100);
         var call = new Call(story.cluster.timeline().nowMicros());
         calls.add(call);
-        writer.client.when(writer.client.hawser().runAsync(tx -> work(writer, tx, kind, shares, key)), (outcome, failure) -> {
-            call.outcome = outcome;
-            call.tookMicros = story.cluster.timeline().nowMicros() - call.startMicros;
-        });
+        writer.client.when(
+                writer.client.hawser().runAsync(tx -> work(writer, tx, kind, shares, key)), (outcome, failure) -> {
+                    call.outcome = outcome;
+                    call.tookMicros = story.cluster.timeline().nowMicros() - call.startMicros;
+                });
         story.cluster.timeline().after(dice.between(1, 2 * 1_000_000 / CALLS_PER_SECOND), this::keepOffering);
     }
 
@@ -201,18 +203,23 @@ class BackToNormalTest {
     }
 
     private static long p99Micros(List<Call> calls) {
-        long[] micros = calls.stream().mapToLong(call -> call.tookMicros).sorted().toArray();
+        long[] micros =
+                calls.stream().mapToLong(call -> call.tookMicros).sorted().toArray();
         return micros[micros.length * 99 / 100];
     }
 
     private static long leadsOf(SimulatedServer server, ClusterStatus status) {
-        return status.groups().stream().filter(group -> group.leader() == server.id()).count();
+        return status.groups().stream()
+                .filter(group -> group.leader() == server.id())
+                .count();
     }
 
     private void awaitStatus(Predicate<ClusterStatus> condition) {
         long deadlineMicros = story.cluster.timeline().nowMicros() + Micros.ofSeconds(30);
         for (ClusterStatus status = status(); !condition.test(status); status = status()) {
-            assertThat(story.cluster.timeline().nowMicros()).as("waiting at %s", status).isLessThan(deadlineMicros);
+            assertThat(story.cluster.timeline().nowMicros())
+                    .as("waiting at %s", status)
+                    .isLessThan(deadlineMicros);
             story.passMillis(100);
         }
     }
@@ -224,10 +231,17 @@ class BackToNormalTest {
     /** Asks the last gateway, which is on the larger side of the partition. */
     private String admin(String command, Order order) {
         var answer = new CompletableFuture<String>();
-        story.cluster.gateways().get(2).catalog().admin(
-command, Json.write(order),
+        story.cluster
+                .gateways()
+                .get(2)
+                .catalog()
+                .admin(
+                        command,
+                        Json.write(order),
                         operator.loop(),
-                        Answer.of(answer::complete, problem -> answer.completeExceptionally(new AssertionError(problem))));
+                        Answer.of(
+                                answer::complete,
+                                problem -> answer.completeExceptionally(new AssertionError(problem))));
         return story.await(answer);
     }
 }

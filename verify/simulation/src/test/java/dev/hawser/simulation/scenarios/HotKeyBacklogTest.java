@@ -6,6 +6,8 @@ import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Weather;
@@ -105,6 +107,19 @@ class HotKeyBacklogTest {
     }
 
     @Test
+    void statusNamesAnOverloadThatOnlyTheProcessesRefuseForAsLongAsItLasts() {
+        story.cluster.network().setWeather(USUAL);
+        offer(15);
+        assertThat(problems()).isEmpty();
+
+        offer(12, 30);
+        assertThat(problems()).singleElement().asString().containsPattern("overload: calls of \\d\\d processes");
+
+        offer(10, 0);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
     void aBurstOnlyWaits() {
         story.cluster.network().setWeather(USUAL);
         offer(15);
@@ -140,6 +155,11 @@ class HotKeyBacklogTest {
                         .allMatch(writer -> writer.client.hawser().state() == ConnectionState.CONNECTED),
                 Micros.ofSeconds(10),
                 () -> "every group has a leader");
+    }
+
+    private List<String> problems() {
+        String status = story.await(crowd.all.get(0).client.hawser().adminAsync("status", "{}"));
+        return Json.read(status, ClusterStatus.class).problems();
     }
 
     private List<Call> offer(int seconds) {

@@ -123,14 +123,17 @@ public final class Lane {
     /** Reports on this lane alone, and leaves out what only the hub knows. */
     public GatewayReport report() {
         List<GatewayReport.Subscriber> subscribers = new ArrayList<>();
+        int overloaded = 0;
         for (Connection connection : connections.values()) {
             Session session = connection.session();
             if (session != null) {
                 subscribers.add(session.describe(connection.number()));
+                overloaded += session.isOverloaded() ? 1 : 0;
             }
         }
         return new GatewayReport(
                 subscribers.size(),
+                overloaded,
                 0,
                 0,
                 services.commits().inFlightCount(),

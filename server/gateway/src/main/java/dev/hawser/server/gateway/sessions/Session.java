@@ -40,6 +40,7 @@ final class Session implements Caller {
     private Identity identity;
     private long identifiedAtMicros;
     private long pulsedAtMicros;
+    private long overloadedUntilMicros = Long.MIN_VALUE;
     private boolean renewing;
     private @Nullable String nextToken;
     private boolean hasNotice;
@@ -98,6 +99,9 @@ final class Session implements Caller {
             pulse(probe.number());
         } else if (message instanceof ToGateway.Receipt receipt) {
             frames.onReceipt(receipt.bytes());
+        } else if (message instanceof ToGateway.Overloaded) {
+            overloadedUntilMicros = services.routes().loop().nowMicros()
+                    + services.routes().silence().patienceMicros();
         } else if (message instanceof ToGateway.Have have) {
             ByteReader.require(!services.routes().isImpossible(have.view()), "a view lies far in the future");
             frames.skipTo(have.view());
@@ -226,6 +230,11 @@ final class Session implements Caller {
 
     boolean hasCommitsInFlight() {
         return !committer.account().isEmpty();
+    }
+
+    /** Tells whether the process has lately had a call refused as overload. */
+    boolean isOverloaded() {
+        return services.routes().loop().nowMicros() < overloadedUntilMicros;
     }
 
     GatewayReport.Subscriber describe(long number) {

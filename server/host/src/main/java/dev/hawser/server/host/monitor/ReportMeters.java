@@ -69,6 +69,7 @@ final class ReportMeters {
         long lagMicros =
                 gateway.slowest().isEmpty() ? 0 : gateway.slowest().get(0).lagMicros();
         gauge("hawser.gateway.sessions", none, gateway.sessions());
+        gauge("hawser.gateway.overloaded.sessions", none, gateway.overloadedSessions());
         gauge("hawser.gateway.shares", none, gateway.sharesHeld());
         gauge("hawser.gateway.tail.bytes", none, (double) gateway.tailBytes());
         gauge("hawser.gateway.commits.in.flight", none, gateway.commitsInFlight());
