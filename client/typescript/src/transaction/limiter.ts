@@ -70,7 +70,7 @@ export class Limiter {
     if (isConvoy || (wasSlow && this.#lastRoundWasSlow)) {
       this.#limit = this.floor;
     } else if (!wasSlow) {
-      const grown = this.#limit + 1 + Math.floor(GROWTH_PER_ROUND * this.#limit);
+      const grown = this.#limit + 1 + Math.round(GROWTH_PER_ROUND * this.#limit);
       this.#limit = Math.max(this.floor, Math.min(grown, TUNING.mostInFlight));
     }
     if (wasSlow) this.#slowAtMs = nowMs;

@@ -41,7 +41,7 @@ class LimiterTest {
         comeBack(500, 1, attempt -> 10);
         assertThat(limiter.hasRoom(150, 0)).isFalse();
 
-        comeBack(500, 3, attempt -> 10);
+        comeBack(500, 2, attempt -> 10);
         assertThat(limiter.hasRoom(150, 0)).isTrue();
     }
 
