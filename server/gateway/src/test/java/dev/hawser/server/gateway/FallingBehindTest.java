@@ -178,6 +178,10 @@ class FallingBehindTest {
         assertThat(one.entryTimes).containsExactly(before, large, after);
         assertThat(one.largestPacket).hasSizeLessThan(300_000);
         assertThat(other.bytesReceived).isLessThan(200_000);
+
+        other.drain();
+        scene.runMillis(20);
+        assertThat(other.entryTimes).containsExactly(before, large, after);
     }
 
     @Test

@@ -140,8 +140,12 @@ final class Watchers {
                         .allMatch(view -> doubts(view, work));
     }
 
+    /** An unavailable share counts as doubted, but excuses nothing if the commit changes a share that the view holds. */
     private static boolean doubts(Event.Viewed view, Work work) {
-        return view.doubted().stream().anyMatch(work::writesIn);
+        boolean showsInView = surelyChanges(work, view.shares());
+        return view.doubted().stream()
+                .filter(share -> !showsInView || view.shares().contains(share))
+                .anyMatch(work::writesIn);
     }
 
     private void checkKeys(Event.Viewed before, Event.Delivered call) {
