@@ -94,7 +94,8 @@ final class Limiter {
             limit = floor();
         } else if (!slow) {
             limit = Math.max(
-                    floor(), Math.min(limit + 1 + (int) Math.round(tuning.limitGrowth() * limit), tuning.mostInFlight()));
+                    floor(),
+                    Math.min(limit + 1 + (int) Math.round(tuning.limitGrowth() * limit), tuning.mostInFlight()));
         }
         slowAtMicros = slow ? nowMicros : slowAtMicros;
         lastRoundWasSlow = slow;

@@ -72,8 +72,8 @@ class DoctoredRecordTest {
 
     @Test
     void anUnavailableShareDoesNotExcuseSilenceAboutACommitInAShareThatIsHeld() {
-        var lacksShare1 =
-                new Event.Viewed(Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), Set.of(1), List.of());
+        var lacksShare1 = new Event.Viewed(
+                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), Set.of(1), List.of());
         Story story = new Story()
                 .commit("a", 3, 10, 20, READ_C0, TAKE_C0, receipt(1, "a"))
                 .add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))

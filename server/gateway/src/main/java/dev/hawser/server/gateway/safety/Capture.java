@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Why a view is never torn.</b> A commit has one time in all its shares, and nothing enters a share's log at or below its closed
  * time. A frame carries every change to every open share up to one time, which all of them have closed. So it holds each commit whole
- * or not at all, and the process applies it whole or not at all.
+ * or not at all, and the process applies it whole or not at all. A parked commit is the exception: a frame may bring it to one share while
+ * another still has its doubt, and the process then waits for a later frame before it publishes a view.
  *
  * <p>The gateway keeps a share as a <em>base</em>, which has the objects as of some time, and a <em>tail</em> of later entries. A base
  * cannot be wound back, so a frame may reach no lower than any base that it needs. Nor may it reach lower than the process's last view.

@@ -40,21 +40,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt on one group commits as soon as it passes validation. An attempt on several is <em>prepared</em>: the group keeps its
  * marks, votes yes, and proposes a time. It stays so until a later command commits or aborts it. The first vote on an attempt is
- * recorded, and every later copy gets the same answer.
+ * recorded, and every later copy gets that vote again, or the decision once there is one.
  *
  * <p><b>Why the order of times is a serial order.</b> The group's {@code last} is the highest time that it has given out or learned.
  * Each new commit or proposal lies above it, and each commit raises it, even in a group that the commit only read. Of two attempts that
  * conflict, the marks let the second pass only when the first is decided here. So the second gets the later time.
  *
- * <p><b>Why a closed time is final.</b> A share is closed through {@code last}, but no further than just below the proposal of any
- * prepared attempt that writes it. New attempts get times above {@code last}, and a prepared one commits at its proposal or later. So no
- * entry ever enters a share's log at or below its closed time, which {@link #publish} checks. A commit has the same time in all its
- * shares. So a view that takes every entry up to a time that all its shares have closed holds each commit whole or not at all.
+ * <p><b>Why a closed time is final.</b> A share is closed through {@code last}, but no further than just below the <em>earliest time</em>
+ * of any prepared attempt that writes it. That is the attempt's proposal, until a {@code Raise} notes the time that all the votes give it.
+ * New attempts get times above {@code last}, and a prepared one commits at its earliest time or later. So although entries are not made in
+ * the order of their times, none ever enters a share's log at or below its closed time, which {@link #publish} checks. A commit has the
+ * same time in all its shares. So a view that takes every entry up to a time that all its shares have closed holds each commit whole or
+ * not at all. Two commits can have the same time, but only if they do not conflict.
  *
  * <p><b>Parking</b> is the one exception. An attempt that stays undecided for long would hold its shares still. Parking puts a
  * <em>doubt</em> into them at the attempt's earliest time, which names the keys that it writes and makes them unreadable. The shares
- * then close past it, and the decision enters later at a new time. A client publishes no view in which a commit has arrived in one
- * share and is still a doubt in another.
+ * then close past it, and the decision enters later at a new time. From the commit's own time on, each share that it writes thus has either
+ * the commit or its doubt. The client's {@code Doubts} holds back any view that has the one in one share and the other in another.
  *
  * <p><b>Deleting</b> a share denies all later attempts on it. One that is already prepared has this group's yes, so it is finished like
  * any other, and the share is dropped only after that. Its log therefore holds its part of every commit that has ever touched it.
@@ -163,6 +165,7 @@ public final class Applier {
             state.highestPartner = Math.max(state.highestPartner, Collections.max(command.groups()));
         }
         if (!command.leavesMarks()) {
+            // This is the attempt's only group, or the last to vote, so its yes is the decision.
             long time = Math.max(state.last + 1, command.othersProposal());
             invariant(
                     time > attempt.snapshot(),
@@ -250,6 +253,7 @@ public final class Applier {
         long time = prepared.earliestTime();
         state.last = Math.max(state.last, time);
         Attempt attempt = prepared.attempt();
+        // An empty part only mentions a share that the attempt writes in another group.
         List<Integer> otherShares =
                 attempt.parts().stream().filter(Part::isEmpty).map(Part::share).toList();
         publish(attempt, time, (part, entry) -> {

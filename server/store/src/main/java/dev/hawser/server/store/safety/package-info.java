@@ -10,9 +10,10 @@
  *   <li>{@link dev.hawser.server.store.safety.Applier} is the commit protocol as every replica runs it from the log.
  *   <li>{@link dev.hawser.server.store.safety.Voter} is the little that a leader may say without the log.
  *   <li>{@link dev.hawser.server.store.safety.Stamps} gives batches their times, and lets a leader close time ahead of the log.
+ *   <li>{@link dev.hawser.server.store.safety.Moves} says which shares the group serves, and how one leaves or arrives.
  * </ol>
  *
- * <p>The other classes hold the state that these four work on, and bound what an attempt may cost.
+ * <p>The other classes hold the state that these five work on, and bound what an attempt may cost.
  */
 @NullMarked
 package dev.hawser.server.store.safety;
