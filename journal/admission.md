@@ -100,7 +100,17 @@ The same session had one run each of `peak --scale 0.25 --warmup 30s --duration 
 | `pause-consoles` | +8.7% | 132 to 166 ms | 2.5 s | The three worst seconds were the first three, and the pause began at 2.3 s. From the fourth on, the median second had a p99 of about 30 ms, against about 20 |
 | `reconnect` | +7.4% | 61 to 76 ms | 878 calls ran out of time | Views were current after 0.7 s, but service counted as normal only after 21 s. The run was as slow before the fault as after it, and its handoff took 14 ms against 4.6 |
 
-Memory holds. The other two targets are **not shown**, as both runs were slow before their faults began. We did not find out why.
+Each fault was then run once more, with `--no-balance`:
+
+| Fault | Servers' memory | Ordinary classes, visible p99 | Header, visible p99 | |
+|---|---|---|---|---|
+| `pause-consoles` | **+10.3%** | 54 to 72 ms | 301 ms | The median second of the pause had a p99 of about 15 ms. The second in which the consoles woke had 167 ms |
+| `reconnect` | +13.1% | 60 to 74 ms | 1,166 calls ran out of time | Views were current after 0.7 s, and service counted as normal after 21 s again |
+
+So paused consoles add one to three points to the growth of a run without them, and the whole is at the edge of the 10% that is allowed. The others keep their usual p99 during the pause, but not in the two seconds after it.
+
+**`reconnect` misses its 5 s by this measure.** The p99 of each second was back to what it had been after 2 s, but calls on the header went on running out of time. The header was overloaded before the fault too. With this fault the consoles
+connect through a relay for the whole run, which we suspect of the slow handoff. We have not shown that.
 
 ## Callers that try again
 
