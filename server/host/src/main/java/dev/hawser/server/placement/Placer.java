@@ -54,6 +54,8 @@ public final class Placer {
     /** A step, and how long ago it began. */
     public record PastStep(long ageMicros, String description) {}
 
+    private record Situation(Layout layout, Planner.Health health) {}
+
     private record Begun(long atMicros, Step step) {}
 
     private final Control control;
@@ -64,6 +66,7 @@ public final class Placer {
     private final Deque<Begun> begun = new ArrayDeque<>();
     private final Deque<Command> unsent = new ArrayDeque<>();
     private final List<Integer> movingShares = new ArrayList<>();
+    private @Nullable Situation inOrder;
     private boolean submitting;
     private boolean planning;
     private long nextPlanMicros = Long.MIN_VALUE;
@@ -135,7 +138,7 @@ public final class Placer {
             submit(unsent.remove());
             return;
         }
-        Optional<Step> needed = Planner.next(layout, health);
+        Optional<Step> needed = neededStep(layout, health);
         if (needed.isPresent()) {
             note(needed.get());
             submit(needed.get().commands().get(0));
@@ -149,6 +152,14 @@ public final class Placer {
         } else if (movingShares.isEmpty()) {
             planByLoad(directory, health);
         }
+    }
+
+    /** Looking takes time for every pair of a replica and a store, so it is not done again until something has changed. */
+    private Optional<Step> neededStep(Layout layout, Planner.Health health) {
+        var situation = new Situation(layout, health);
+        Optional<Step> step = situation.equals(inOrder) ? Optional.empty() : Planner.next(layout, health);
+        inOrder = step.isEmpty() ? situation : null;
+        return step;
     }
 
     private void planByLoad(Directory directory, Planner.Health health) {

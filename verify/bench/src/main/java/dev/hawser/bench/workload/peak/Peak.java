@@ -92,11 +92,13 @@ public final class Peak implements Workload {
     @Override
     public List<Integer> sharesOf(int process) {
         Station station = port.stations.get(process);
-        if (station.role() == Role.READER) {
-            return IntStream.range(0, port.yards + port.berths).boxed().toList();
-        }
         List<Integer> shares = new ArrayList<>(port.adjacentYards(station.firstYard(), station.yards()));
-        shares.add(station.berth());
+        if (station.role() == Role.READER) {
+            shares.addAll(port.berthsOf(station));
+            Collections.sort(shares);
+        } else {
+            shares.add(station.berth());
+        }
         return shares;
     }
 

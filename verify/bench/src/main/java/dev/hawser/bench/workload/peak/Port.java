@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
  */
 final class Port {
     static final int ENTRIES = 256;
+    private static final int FULL_YARDS = 360;
+    private static final int FULL_BERTHS = 40;
     private static final int CONSOLE_YARDS = 4;
     private static final int SERVICE_YARDS = 16;
     /** At a quarter of the full size, 390 of 750 consoles are hot. Smaller ports keep that proportion. */
@@ -24,7 +26,7 @@ final class Port {
         READER
     }
 
-    /** A process, which opens some adjacent shares of the yard and one berth, or all berths if it is a reader. */
+    /** A process, which opens some adjacent shares of the yard and one berth, or if it is a reader, their berths too. */
     record Station(Role role, int firstYard, int yards, int berth) {}
 
     final int yards;
@@ -35,15 +37,15 @@ final class Port {
     final List<Station> stations = new ArrayList<>();
 
     Port(double scale, int hotWriters) {
-        yards = scaled(360, scale, CONSOLE_YARDS + 1);
-        berths = scaled(40, scale, 2);
+        yards = scaled(FULL_YARDS, scale, CONSOLE_YARDS + 1);
+        berths = scaled(FULL_BERTHS, scale, 2);
         consoles = scaled(3_000, scale, 4);
         services = scaled(148, scale, 2);
-        hotServices = Math.min(scaled(40, scale, 1), hotWriters);
+        hotServices = Math.min(scaled(40, Math.min(1, scale), 1), hotWriters);
         int hotConsoles = Math.min(hotWriters - hotServices, (int) Math.round(consoles * MAX_HOT_CONSOLE_FRACTION));
         spread(Role.CONSOLE, consoles, CONSOLE_YARDS, hotConsoles, 2);
         spread(Role.SERVICE, services, Math.min(SERVICE_YARDS, yards), hotServices, 1);
-        spread(Role.READER, scaled(2, scale, 1), yards, 0, 1);
+        spread(Role.READER, scaled(2, scale, 1), Math.min(FULL_YARDS, yards), 0, 1);
         stations.sort(Comparator.comparingInt(Station::firstYard));
     }
 
@@ -63,6 +65,14 @@ final class Port {
     List<Integer> adjacentYards(int first, int count) {
         return IntStream.range(first, first + count)
                 .mapToObj(yard -> yard % yards)
+                .toList();
+    }
+
+    /** Returns the berths that lie along a reader's part of the yard. In a larger port too, it watches as much as the full one has. */
+    List<Integer> berthsOf(Station reader) {
+        int first = reader.firstYard() * berths / yards;
+        return IntStream.range(first, first + Math.min(FULL_BERTHS, berths))
+                .mapToObj(berth -> yards + berth % berths)
                 .toList();
     }
 

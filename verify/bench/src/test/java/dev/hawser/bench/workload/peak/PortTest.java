@@ -29,6 +29,23 @@ class PortTest {
     }
 
     @Test
+    void fourPortsHaveOneTurnaroundAndEachReaderStillOpensFourHundredShares() {
+        var port = new Port(4, 400);
+        var peak = new Peak(4, 400);
+        List<List<Integer>> read = IntStream.range(0, peak.processes())
+                .filter(process -> port.stations.get(process).role() == Role.READER)
+                .mapToObj(peak::sharesOf)
+                .toList();
+
+        assertThat(port.stations).hasSize(12_600);
+        assertThat(peak.shares()).hasSize(1_600);
+        assertThat(hot(port, Role.CONSOLE)).isEqualTo(360);
+        assertThat(hot(port, Role.SERVICE)).isEqualTo(40);
+        assertThat(read).hasSize(8).allSatisfy(shares -> assertThat(shares).hasSize(400).doesNotHaveDuplicates());
+        assertThat(read.stream().flatMap(List::stream).distinct()).hasSize(1_600);
+    }
+
+    @Test
     void howeverManyPartsThereAreEachProcessRunsOnce() {
         for (int parts : List.of(1, 7, 200)) {
             var plan = new Plan("test", Plan.Kind.PEAK, 1, 400, 1, 0, 1, null, parts);
