@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 /**
  * Chooses the groups of the shares that one command creates.
  *
- * <p>Shares never move, and nobody says how many more will come. So a share joins the group of a neighbour by name only
+ * <p>Nothing is known of a new share's load, and nobody says how many more will come. So a share joins the group of a neighbour by name only
  * while that keeps the groups about as even as hashing would, and otherwise starts a run in the emptiest group. Runs
  * grow with the cluster, and many shares created at once are cut into about one run for each group.
  */

@@ -85,7 +85,8 @@ final class GroupLoads {
     }
 
     double loadOf(int group) {
-        return loads[group];
+        // Trying moves and taking them back leaves errors of rounding.
+        return Math.max(0, loads[group]);
     }
 
     /** Returns the group's load and the room that it keeps for hot shares. */

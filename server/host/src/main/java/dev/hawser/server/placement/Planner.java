@@ -96,6 +96,10 @@ public final class Planner {
         }
         List<StoreLoads> stores =
                 thirds.stream().map(third -> new StoreLoads(layout, third)).toList();
+        if (layout.groupCount() < planner.activeStores.size()) {
+            // New groups would make any trade pointless.
+            return planner.nextGrowth(stores);
+        }
         return planner.nextTrade(stores, true)
                 .or(() -> planner.nextTrade(stores, false))
                 .or(() -> planner.nextGrowth(stores));

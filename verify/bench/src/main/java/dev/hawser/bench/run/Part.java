@@ -108,7 +108,7 @@ public final class Part {
 
         Plan.Fault fault = plan.fault();
         ServerFault serverFault = fault != null && fault.strikesServers() && fault.worksAcrossMachines()
-                ? new ServerFault(fault, Placement.of(hawser, plan.workload()), local, access)
+                ? new ServerFault(fault, () -> Placement.of(hawser, plan.workload()), local, access)
                 : null;
         try (var drivers = new Drivers(plan, access, settings);
                 Floor floor = connectFloor(hawser)) {

@@ -1,5 +1,6 @@
 package dev.hawser.bench.run;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
@@ -31,16 +32,16 @@ final class ServerFault {
     private final Plan.Fault fault;
     private final Access access;
     private final List<Integer> victims;
-    private final Set<Integer> lostShares;
+    private final Supplier<Placement> placement;
     private final List<ServerProcess> ownVictims;
     private final @Nullable SlowServer slowServer;
 
     /** Prepares the fault, which must be done before the processes connect. */
-    ServerFault(Plan.Fault fault, Placement placement, LocalServers servers, Access access) {
+    ServerFault(Plan.Fault fault, Supplier<Placement> placement, LocalServers servers, Access access) {
         this.fault = fault;
         this.access = access;
-        victims = placement.victimsOf(fault);
-        lostShares = fault == Plan.Fault.LOSE_GROUP ? Set.copyOf(placement.sharesLostWith(victims)) : Set.of();
+        victims = placement.get().victimsOf(fault);
+        this.placement = placement;
         ownVictims = servers.withIds(victims);
         slowServer = fault == Plan.Fault.SLOW_SERVER && !ownVictims.isEmpty()
                 ? new SlowServer(ownVictims.get(0), servers.all())
@@ -50,6 +51,10 @@ final class ServerFault {
     /** Runs the fault's course. One part is enough to ask the cluster when its groups have leaders again. */
     void cause(Timetable timetable, Drivers drivers, Measurements measurements, Audience audience, boolean asks) {
         Strike strike = Strike.of(fault, timetable);
+        // The cluster moves shares for their load, so it is asked as late as is safe.
+        Waits.until(strike.fromNanos() - 2 * Timetable.SECOND_NANOS);
+        Set<Integer> lostShares =
+                fault == Plan.Fault.LOSE_GROUP ? Set.copyOf(placement.get().sharesLostWith(victims)) : Set.of();
         long watchNanos = strike.fromNanos() + (lostShares.isEmpty() ? 0 : NOTICING_NANOS);
         if (fault != Plan.Fault.RESTART_ALL && watchNanos < strike.untilNanos()) {
             drivers.take(Step.watch(new FaultWatch(watchNanos, strike.untilNanos(), lostShares)));

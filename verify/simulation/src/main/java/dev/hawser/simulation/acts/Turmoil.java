@@ -23,7 +23,9 @@ public final class Turmoil {
     /** Returns how many faults there were. */
     public int play() {
         SimulatedCluster cluster = stage.cluster();
-        stage.planShares(dice.between(0, 1));
+        boolean balancing = dice.chance(0.25);
+        // The balancer has no choice while each group has one share.
+        stage.planShares(balancing ? dice.between(2, 8) : dice.between(0, 1));
         // A scramble is there for the shortcuts, which take stores that are gateways too.
         Mix mix = Mix.draw(dice, stage.shares(), cluster.shape().gatewaysApart() == 0 && dice.chance(0.3));
         stage.timeline().note(() -> "act: turmoil, with " + mix);
@@ -32,7 +34,6 @@ public final class Turmoil {
             stage.timeline().note(() -> "the servers' tunables are absurd until the faults end");
             cluster.restartWithAbsurdTunings(true);
         }
-        boolean balancing = dice.chance(0.25);
         if (balancing) {
             stage.timeline().note(() -> "the servers balance any load, and within seconds");
             cluster.restartWith(new BalanceSettings(dice.scaled(Micros.ofMillis(70), Micros.ofMillis(200)), 1));
@@ -55,7 +56,7 @@ public final class Turmoil {
         // A replica moves only to a server that has been up for five seconds.
         stage.timeline()
                 .runFor(dice.scaled(Micros.ofSeconds(2), Micros.ofSeconds(8))
-                        + (operator == null ? 0 : Micros.ofSeconds(5)));
+                        + (operator == null && !balancing ? 0 : Micros.ofSeconds(5)));
         nemesis.heal();
         crowd.stop();
         if (mover != null) {
