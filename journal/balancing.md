@@ -8,7 +8,7 @@ the header's handoffs waited behind other work. Once a share could move, somethi
 ## Measuring
 
 A leader keeps a random sample of the operations that it is asked for. Each sample names a share, and one other share of the same attempt. We did not build a counter for each share and pair: that needs a lookup for every attempt, and a rule
-for which of 100,000 shares to forget. The sample has a fixed size for the whole cluster, so planning does not get dearer with the traffic. METER
+for which of 100,000 shares to forget. The sample has a fixed size for the whole cluster, so planning does not get dearer with the traffic. Counting an attempt took 27 to 57 ns in a plain loop.
 
 We count operations, and not CPU time. The simulation has no CPU, and a thread's time does not fall in step with its work, because batches then get smaller and more. Two factors are rough. A leader counts as 2.5 followers, from thread times
 of 52% and 20% on separate machines. An operation of a commit across groups counts twice, which is an estimate.
@@ -55,7 +55,18 @@ The hot share's store does less than the others on purpose: 0.67 of the mean in 
 
 ## On real servers
 
-REAL
+`bench peak --scale 0.1 --fault add-stores` grew from three stores to six, with two gateways. All ran on one machine of 32 cores, which other work kept at a load average of 30 to 115, so the latencies say nothing.
+
+| Run | Groups | Last step, after the stores started | Furthest store from the mean, at the end | Failed transactions |
+|---|---|---|---|---|
+| 1, with 100 hot writers | 6 | about 10 s | 15% | 0 |
+| 2 | 3, grown to 6 | about 55 s | 8% | **81,709** of 2 million |
+| 3 | 3, grown to 6 | about 30 s | 8% | 0 |
+
+In run 2 nearly all failures were refusals for overload, in the minute after the stores started. Other programs took nearly all of the machine's memory just then, and the stores got half their usual CPU time. We think that this was the cause, but one
+run cannot separate it from the growth. Runs 1 and 2 also showed needless moves, which are mended: new servers took one group's replicas all at once, and stores traded a replica just before new groups made that pointless.
+
+At this scale most of a store's CPU time goes on batches whatever their size, so evenness is easy. The test at full size needs separate machines.
 
 ## Left open
 

@@ -70,4 +70,4 @@ At the limit of 100,000 shares, with a load average of 87: creating and opening 
 
 - After group 0 has been forced, a server that was away may hold a higher version from before. Nothing tells the two histories apart, so such a server must be wiped.
 - Two running servers with one id are not noticed.
-- Placement counts replicas and leaders, not their load, and shares never move.
+- Placement counts replicas and leaders, not their load, and shares never move. Both [have changed since](balancing.md).
