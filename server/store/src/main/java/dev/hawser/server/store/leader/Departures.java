@@ -101,8 +101,9 @@ final class Departures {
                 return false;
             }
             // It is random, as two groups that seal at once can each hold back what the other waits for.
-            restsUntilMicros =
-                    context.nowMicros() + context.loop().random().nextLong(2 * REST_FACTOR * patienceMicros());
+            // It leaves the last round out, which may have lasted through an outage.
+            long mostMicros = 2 * REST_FACTOR * context.settings().askForVotesMicros();
+            restsUntilMicros = context.nowMicros() + context.loop().random().nextLong(mostMicros);
         }
         copies.onAsk(hold.server, ask);
         return true;
