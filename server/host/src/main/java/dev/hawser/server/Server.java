@@ -108,7 +108,7 @@ public final class Server {
         heartbeats = new Heartbeats(
                 loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
-        placer = new Placer(control, courier, chores, settings.balance());
+        placer = new Placer(control, courier, chores, settings.balance(), world::threadCpuMicros);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey), deletions);

@@ -16,11 +16,15 @@ import java.util.function.IntPredicate;
  *
  * <p>An attempt on several groups is prepared, voted on and finished in each, so its operations count twice.
  *
- * <p>The groups with a hot share count as if they carried a quarter of the cluster's work on top of their own. So making the groups
- * even takes other shares out of those, until they are empty or the other groups have a quarter more than their part.
+ * <p>The groups with a hot share count as if they carried some more, which is called their room. So making the groups even takes other
+ * shares out of those. That ends when they are empty, when the other groups have a quarter more than their part, or when those groups'
+ * leaders are half busy. The room is never so small that shares would be sent in.
  */
 final class GroupLoads {
     private static final double ROOM_FOR_HOT_SHARES = 0.25;
+
+    /** A busier leader has too little left for a burst or a collection, and then delays far more than a hot share's company does. */
+    private static final double BEARABLE_PART_OF_A_THREAD = 0.5;
 
     private final Traffic traffic;
     private final Shares shares;
@@ -55,9 +59,7 @@ final class GroupLoads {
             }
         }
         hotShares.stream().map(this::groupOf).filter(group -> group != 0).forEach(hotGroups::add);
-        room = hotGroups.isEmpty()
-                ? 0
-                : ROOM_FOR_HOT_SHARES * Arrays.stream(loads).skip(1).sum() / hotGroups.size();
+        room = roomOfEachHotGroup();
         for (int group = 1; group < loads.length; group++) {
             evenGroups.add(group);
         }
@@ -67,6 +69,19 @@ final class GroupLoads {
             double level = level();
             tooFull = evenGroups.stream().filter(group -> fixed[group] > level).toList();
         } while (tooFull.size() < evenGroups.size() && evenGroups.removeAll(tooFull));
+    }
+
+    private double roomOfEachHotGroup() {
+        int groups = loads.length - 1;
+        if (hotGroups.isEmpty() || hotGroups.size() == groups) {
+            return 0;
+        }
+        double total = Arrays.stream(loads).skip(1).sum();
+        double ofHot = hotGroups.stream().mapToDouble(group -> loads[group]).sum();
+        double present = (total - ofHot) / (groups - hotGroups.size());
+        double bearable = Math.min(
+                (1 + ROOM_FOR_HOT_SHARES) * total / groups, BEARABLE_PART_OF_A_THREAD * traffic.operationsPerThread());
+        return Math.max(0, groups * Math.max(present, bearable) - total) / hotGroups.size();
     }
 
     /** Returns the group that the share is in or on its way to, before any plan, or 0 if it has been deleted. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.placement;
 
+import java.util.function.LongSupplier;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
@@ -62,6 +63,7 @@ public final class Placer {
     private final Courier courier;
     private final Loop slowLoop;
     private final BalanceSettings settings;
+    private final LongSupplier threadCpuMicros;
     private final LoadHistory history;
     private final Deque<Begun> begun = new ArrayDeque<>();
     private final Deque<Command> unsent = new ArrayDeque<>();
@@ -72,7 +74,8 @@ public final class Placer {
     private long nextPlanMicros = Long.MIN_VALUE;
 
     /** Makes a placer that leaves the planning by load to the slow loop. */
-    public Placer(Control control, Courier courier, Loop slowLoop, BalanceSettings settings) {
+    public Placer(Control control, Courier courier, Loop slowLoop, BalanceSettings settings, LongSupplier threadCpuMicros) {
+this.threadCpuMicros = threadCpuMicros;
         this.control = control;
         this.courier = courier;
         this.slowLoop = slowLoop;
@@ -82,6 +85,11 @@ public final class Placer {
 
     long periodMicros() {
         return settings.periodMicros();
+    }
+
+    /** Returns the processor time of the calling thread. */
+    long threadCpuMicros() {
+        return threadCpuMicros.getAsLong();
     }
 
     /** Sends the load of a group that this server leads to the directory's replicas. Any loop may call it. */

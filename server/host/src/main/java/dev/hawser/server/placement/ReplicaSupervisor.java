@@ -38,6 +38,8 @@ final class ReplicaSupervisor {
     private final SingleFlight settling = new SingleFlight();
     private final Set<Command.EndMove> ending = new HashSet<>();
     private long nextHandOverMicros;
+    private long publishedAtMicros;
+    private long cpuMicrosAtPublishing;
     private int handOvers;
     private boolean stopping;
     private boolean closed;
@@ -66,7 +68,13 @@ final class ReplicaSupervisor {
     void publishLoad(Placer placer) {
         Load load = service.takeLoad(placer.periodMicros());
         if (load != null) {
-            placer.publish(load);
+            long cpuMicros = placer.threadCpuMicros();
+            long spanMicros = Math.max(1, loop.nowMicros() - publishedAtMicros);
+            // A new leader's last reading is from long ago, if it has one.
+            boolean isKnown = cpuMicrosAtPublishing > 0 && spanMicros < 2 * placer.periodMicros();
+            placer.publish(load.withBusyPercent(isKnown ? (int) (100 * (cpuMicros - cpuMicrosAtPublishing) / spanMicros) : 0));
+            cpuMicrosAtPublishing = cpuMicros;
+            publishedAtMicros = loop.nowMicros();
         }
     }
 

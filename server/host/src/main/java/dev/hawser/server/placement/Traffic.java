@@ -30,6 +30,8 @@ final class Traffic {
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Integer, Node> byShare = new HashMap<>();
     private double sampleCost;
+    private double timedOperations;
+    private double timedThreads;
 
     /** Averages the reports that all groups made in so many periods. */
     Traffic(List<Load> reports, int periods) {
@@ -38,6 +40,10 @@ final class Traffic {
             double cost = (double) report.operationsPerSecond()
                     / periods
                     / Math.max(1, report.samples().size());
+            if (report.busyPercent() > 0 && report.hotShares().isEmpty()) {
+                timedOperations += report.operationsPerSecond();
+                timedThreads += report.busyPercent() / 100.0;
+            }
             sampleCost = Math.max(sampleCost, cost);
             for (Load.Sample sample : report.samples()) {
                 Node node = add(sample.share());
@@ -70,6 +76,11 @@ final class Traffic {
     /** Returns the most that one sample stands for, which tells how much of a figure may be chance. */
     double sampleCost() {
         return sampleCost;
+    }
+
+    /** Returns the operations a second that would take all of a leader's thread, where no key is hot, or infinity if that is not known. */
+    double operationsPerThread() {
+        return timedThreads > 0 ? timedOperations / timedThreads : Double.POSITIVE_INFINITY;
     }
 
     private Node add(int share) {

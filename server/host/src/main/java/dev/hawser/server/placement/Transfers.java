@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * group and least to its own. So neighbours leave together, and a group's outliers leave first.
  */
 final class Transfers {
-    /** A transfer may take a group this far past the level. */
+    /** A transfer may take a group this far past the level, and one that only saves work across groups must save this much of it. */
     private static final double TOLERANCE = 0.05;
 
     /** This is what making two groups even gains, if they were a seventh apart. */
@@ -114,7 +114,7 @@ final class Transfers {
     private Stream<Integer> receiversFor(int from) {
         double[] ties = loads.tiesOfGroup(from);
         List<Integer> open =
-                groups.stream().filter(to -> to != from && takesShares.test(to)).toList();
+                groups.stream().filter(to -> to != from && takesShares.test(to) && (loads.isHot(from) || !loads.isHot(to))).toList();
         Stream<Integer> closest = open.stream()
                 .filter(to -> ties[to] > 0)
                 .sorted(Comparator.comparingDouble(to -> -ties[to]))
@@ -194,7 +194,7 @@ final class Transfers {
         return true;
     }
 
-    /** Tells whether the shares commit with the receiver more than with all other groups, and far more than with their own. */
+    /** Tells whether the shares commit with the receiver more than with all other groups, and so much more than with their own that it matters. */
     private boolean savesClearly(Transfer transfer) {
         double toNew = tieOf(transfer, group -> group == transfer.to);
         // Once they have moved, their ties to each other no longer count as ties to their old group.
@@ -203,7 +203,9 @@ final class Transfers {
         double toOthers = tieOf(transfer, group -> group != transfer.to);
         transfer.shares.forEach(share -> loads.move(share, transfer.from));
         double standardError = Math.sqrt((toNew + toOld) * demand.whole().sampleCost());
-        return toNew > toOthers && toNew > 2 * toOld && toNew - toOld > STANDARD_ERRORS * standardError;
+        return toNew > toOthers
+&& toNew > 2 * toOld
+&& toNew - toOld > Math.max(STANDARD_ERRORS * standardError, TOLERANCE * level);
     }
 
     private double tieOf(Transfer transfer, IntPredicate groups) {

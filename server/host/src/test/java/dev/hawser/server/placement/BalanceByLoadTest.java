@@ -47,6 +47,24 @@ class BalanceByLoadTest {
     }
 
     @Test
+    void leadersThatAreHalfBusyTakeNothingFromAHotGroupAndGiveItNothing() {
+        var cluster = new ModelCluster(6, 6, 400, port(YARDS, BERTH));
+        cluster.operationsPerThread = 110_000;
+        cluster.hotShares.add(BERTH);
+
+        assertThat(cluster.runSeconds(150)).isZero();
+    }
+
+    @Test
+    void afterAHotGroupIsEmptiedTheRingIsLeftInPeace() {
+        var cluster = new ModelCluster(6, 6, 400, port(YARDS, BERTH));
+        cluster.hotShares.add(BERTH);
+        cluster.runSeconds(60);
+
+        assertThat(cluster.runSeconds(240)).isZero();
+    }
+
+    @Test
     void whenTheHeatPassesToAnotherShareThatOneMovesToTheEmptyGroup() {
         var cluster = new ModelCluster(6, 6, 60, mix(evenly(0, 60), 0.04, evenly(0, 1)));
         cluster.hotShares.add(0);

@@ -1,5 +1,6 @@
 package dev.hawser.server.placement;
 
+import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
@@ -47,6 +48,9 @@ final class ModelCluster {
     final Set<Integer> shortOfMemory = new TreeSet<>();
     int attemptsPerSecond = 60_000;
     int sharesMoved;
+
+    /** What takes all of a leader's thread. */
+    int operationsPerThread = 1_000_000;
 
     /** In each period, each share's traffic is up to this fraction more or less than usual. */
     double wavering;
@@ -172,7 +176,12 @@ final class ModelCluster {
         hotShares.forEach(
                 share -> Objects.requireNonNull(meters.get(groupOf(share))).noteHot(ids[share]));
         long spanMicros = Micros.ofSeconds(ATTEMPTS_PER_PERIOD) / attemptsPerSecond;
-        meters.values().forEach(meter -> history.add(meter.take(spanMicros), nowMicros));
+        for (LoadMeter meter : meters.values()) {
+            Load load = meter.take(spanMicros);
+            // The machines are shared, so the same work takes now more time and now less.
+            double percent = random.nextDouble(80, 120) * load.operationsPerSecond() / operationsPerThread;
+            history.add(load.withBusyPercent((int) Math.round(percent)), nowMicros);
+        }
     }
 
     private Attempt partOf(Use use, int group) {

@@ -73,7 +73,7 @@ public final class LoadMeter {
     /** Returns what it has measured, and begins again. */
     public Load take(long nowMicros) {
         long perSecond = operations * Micros.ofSeconds(1) / Math.max(1, nowMicros - sinceMicros);
-        var load = new Load(group, perSecond, List.copyOf(samples), List.copyOf(hotShares));
+        var load = new Load(group, perSecond, 0, List.copyOf(samples), List.copyOf(hotShares));
         samples.clear();
         hotShares.clear();
         sinceMicros = nowMicros;
