@@ -12,7 +12,8 @@ import java.util.List;
  * @param samples operations picked at random, so that each stands for an equal part of the work
  * @param hotShares the shares that had a hot key
  */
-public record Load(int group, long operationsPerSecond, int busyPercent, List<Sample> samples, List<Integer> hotShares) {
+public record Load(
+        int group, long operationsPerSecond, int busyPercent, List<Sample> samples, List<Integer> hotShares) {
     /**
      * One operation.
      *
@@ -34,7 +35,7 @@ public record Load(int group, long operationsPerSecond, int busyPercent, List<Sa
         return new Load(
                 in.readInt(),
                 in.readVarint(),
-in.readInt(),
+                in.readInt(),
                 in.readList(from -> new Sample(from.readInt(), from.readInt())),
                 in.readList(ByteReader::readInt));
     }

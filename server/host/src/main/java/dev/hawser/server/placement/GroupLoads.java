@@ -18,13 +18,13 @@ import java.util.function.IntPredicate;
  *
  * <p>The groups with a hot share count as if they carried some more, which is called their room. So making the groups even takes other
  * shares out of those. That ends when they are empty, when the other groups have a quarter more than their part, or when those groups'
- * leaders are half busy. The room is never so small that shares would be sent in.
+ * leaders are nearly half busy. The room is never so small that shares would be sent in.
  */
 final class GroupLoads {
     private static final double ROOM_FOR_HOT_SHARES = 0.25;
 
     /** A busier leader has too little left for a burst or a collection, and then delays far more than a hot share's company does. */
-    private static final double BEARABLE_PART_OF_A_THREAD = 0.5;
+    private static final double BEARABLE_PART_OF_A_THREAD = 0.4;
 
     private final Traffic traffic;
     private final Shares shares;

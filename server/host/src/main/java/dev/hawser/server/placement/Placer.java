@@ -1,6 +1,5 @@
 package dev.hawser.server.placement;
 
-import java.util.function.LongSupplier;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -74,8 +74,9 @@ public final class Placer {
     private long nextPlanMicros = Long.MIN_VALUE;
 
     /** Makes a placer that leaves the planning by load to the slow loop. */
-    public Placer(Control control, Courier courier, Loop slowLoop, BalanceSettings settings, LongSupplier threadCpuMicros) {
-this.threadCpuMicros = threadCpuMicros;
+    public Placer(
+            Control control, Courier courier, Loop slowLoop, BalanceSettings settings, LongSupplier threadCpuMicros) {
+        this.threadCpuMicros = threadCpuMicros;
         this.control = control;
         this.courier = courier;
         this.slowLoop = slowLoop;

@@ -83,7 +83,7 @@ public final class Planner {
         List<GroupLoads> thirds = demand.thirds().stream()
                 .map(third -> new GroupLoads(third, directory, demand.hotShares()))
                 .toList();
-        if (thirds.get(0).busiest() < settings.busyOperationsPerSecond()) {
+        if (thirds.get(0).busiest() < settings.busyOperationsPerSecond() || !demand.isSteady(settings.steadiness())) {
             return Optional.empty();
         }
         var whole = new GroupLoads(demand.whole(), directory, demand.hotShares());
@@ -91,7 +91,7 @@ public final class Planner {
                         directory, demand, whole, thirds, group -> health.takesShares(layout.group(group)))
                 .next();
         var planner = new Planner(layout, health);
-        if (transfer.isPresent() || !demand.isComplete() || !planner.isCalm()) {
+        if (transfer.isPresent() || !planner.isCalm()) {
             return transfer;
         }
         List<StoreLoads> stores =

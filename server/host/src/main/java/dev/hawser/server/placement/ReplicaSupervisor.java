@@ -72,7 +72,8 @@ final class ReplicaSupervisor {
             long spanMicros = Math.max(1, loop.nowMicros() - publishedAtMicros);
             // A new leader's last reading is from long ago, if it has one.
             boolean isKnown = cpuMicrosAtPublishing > 0 && spanMicros < 2 * placer.periodMicros();
-            placer.publish(load.withBusyPercent(isKnown ? (int) (100 * (cpuMicros - cpuMicrosAtPublishing) / spanMicros) : 0));
+            placer.publish(
+                    load.withBusyPercent(isKnown ? (int) (100 * (cpuMicros - cpuMicrosAtPublishing) / spanMicros) : 0));
             cpuMicrosAtPublishing = cpuMicros;
             publishedAtMicros = loop.nowMicros();
         }

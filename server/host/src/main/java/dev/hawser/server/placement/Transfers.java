@@ -72,7 +72,6 @@ final class Transfers {
     Optional<Step> next() {
         return hotShareToQuietGroup()
                 .or(() -> groups.stream()
-                        .filter(from -> demand.isComplete() || loads.isHot(from))
                         .flatMap(from -> receiversFor(from).flatMap(to -> grow(from, to).stream()))
                         .sorted(Comparator.comparingDouble(Transfer::gain).reversed())
                         .filter(this::isWorthwhile)
@@ -113,8 +112,9 @@ final class Transfers {
     /** Returns the groups that are worth trying: the lightest, and those that the group's shares commit with most. */
     private Stream<Integer> receiversFor(int from) {
         double[] ties = loads.tiesOfGroup(from);
-        List<Integer> open =
-                groups.stream().filter(to -> to != from && takesShares.test(to) && (loads.isHot(from) || !loads.isHot(to))).toList();
+        List<Integer> open = groups.stream()
+                .filter(to -> to != from && takesShares.test(to) && (loads.isHot(from) || !loads.isHot(to)))
+                .toList();
         Stream<Integer> closest = open.stream()
                 .filter(to -> ties[to] > 0)
                 .sorted(Comparator.comparingDouble(to -> -ties[to]))
@@ -176,8 +176,7 @@ final class Transfers {
 
     private boolean isWorthwhile(Transfer transfer) {
         boolean saves = savesClearly(transfer);
-        // A hot share cannot wait for three thirds of a load that has only just begun.
-        for (GroupLoads witness : loads.isHot(transfer.from) ? List.of(loads, thirds.get(0)) : thirds) {
+        for (GroupLoads witness : thirds) {
             double itsLevel = witness.level();
             double unevenness = witness.unevenness();
             double badness = badness(witness, itsLevel);
@@ -204,8 +203,8 @@ final class Transfers {
         transfer.shares.forEach(share -> loads.move(share, transfer.from));
         double standardError = Math.sqrt((toNew + toOld) * demand.whole().sampleCost());
         return toNew > toOthers
-&& toNew > 2 * toOld
-&& toNew - toOld > Math.max(STANDARD_ERRORS * standardError, TOLERANCE * level);
+                && toNew > 2 * toOld
+                && toNew - toOld > Math.max(STANDARD_ERRORS * standardError, TOLERANCE * level);
     }
 
     private double tieOf(Transfer transfer, IntPredicate groups) {

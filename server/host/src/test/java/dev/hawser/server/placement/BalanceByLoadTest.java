@@ -24,6 +24,7 @@ class BalanceByLoadTest {
     void aHotShareGetsItsGroupToItselfWithinAMinuteAndTheRingStaysInRuns() {
         var cluster = new ModelCluster(6, 6, 400, port(YARDS, BERTH));
         double acrossBefore = cluster.fractionAcrossGroups();
+        cluster.runSeconds(42);
         cluster.hotShares.add(BERTH);
 
         cluster.runSeconds(45);
@@ -32,12 +33,12 @@ class BalanceByLoadTest {
         assertThat(cluster.groupLoads()).allMatch(load -> load < 1.25);
         assertThat(cluster.runs(FIRST_IN_RUNS, YARDS)).isLessThan(20);
         assertThat(cluster.fractionAcrossGroups()).isLessThan(acrossBefore);
-        assertThat(cluster.steps.get(0)).contains("because the hot share 's/360' needs room");
+        assertThat(cluster.steps).anyMatch(step -> step.endsWith("because the hot share 's/360' needs room"));
     }
 
     @Test
     void aHotSharesGroupIsEmptiedOnlyAsFarAsTheOthersCanBear() {
-        var cluster = new ModelCluster(3, 2, 40, mix(evenly(1, 40), 0.05, evenly(0, 1)));
+        var cluster = new ModelCluster(3, 3, 60, mix(evenly(1, 60), 0.05, evenly(0, 1)));
         cluster.hotShares.add(0);
 
         cluster.runSeconds(90);
@@ -59,7 +60,7 @@ class BalanceByLoadTest {
     void afterAHotGroupIsEmptiedTheRingIsLeftInPeace() {
         var cluster = new ModelCluster(6, 6, 400, port(YARDS, BERTH));
         cluster.hotShares.add(BERTH);
-        cluster.runSeconds(60);
+        cluster.runSeconds(105);
 
         assertThat(cluster.runSeconds(240)).isZero();
     }
@@ -68,7 +69,7 @@ class BalanceByLoadTest {
     void whenTheHeatPassesToAnotherShareThatOneMovesToTheEmptyGroup() {
         var cluster = new ModelCluster(6, 6, 60, mix(evenly(0, 60), 0.04, evenly(0, 1)));
         cluster.hotShares.add(0);
-        cluster.runSeconds(60);
+        cluster.runSeconds(105);
         int quietGroup = cluster.groupOf(0);
         int next = 1;
         cluster.sharesMoved = 0;
@@ -86,7 +87,7 @@ class BalanceByLoadTest {
     void aShareThatIsHotOnlyNowAndThenKeepsItsRoomButGivesItUpAtLast() {
         var cluster = new ModelCluster(6, 6, 120, evenly(0, 120));
         cluster.hotShares.add(0);
-        cluster.runSeconds(60);
+        cluster.runSeconds(105);
 
         cluster.hotShares.clear();
         assertThat(cluster.runSeconds(120)).isZero();
@@ -101,7 +102,7 @@ class BalanceByLoadTest {
         assertThat(cluster.layout().leadersOn(leaderOf(cluster, 0))).isEqualTo(2);
         cluster.hotShares.add(0);
 
-        cluster.runSeconds(60);
+        cluster.runSeconds(105);
 
         assertThat(cluster.layout().leadersOn(leaderOf(cluster, 0))).isEqualTo(1);
         assertThat(cluster.storeLoads().get(leaderOf(cluster, 0) - 1)).isLessThan(0.8);
@@ -195,6 +196,28 @@ class BalanceByLoadTest {
             cluster.setWorkload(mix(
                     evenly(0, 200), 0.5, random -> new Use(List.of(busy[random.nextInt(busy.length)]), 4)));
             assertThat(cluster.runSeconds(15)).isZero();
+        }
+    }
+
+    @Test
+    void nothingMovesWhileDataIsLoadedIntoOneShareAfterAnother() {
+        var cluster = new ModelCluster(5, 6, 400, evenly(0, 8));
+
+        for (int first = 0; first < 400; first += 8) {
+            cluster.setWorkload(evenly(first, first + 8));
+            assertThat(cluster.runSeconds(3)).isZero();
+        }
+    }
+
+    @Test
+    void leadersAreNotTakenToHaveTimeToSpareWhileTheLoadStillRises() {
+        var cluster = new ModelCluster(6, 6, 400, port(YARDS, BERTH));
+        cluster.operationsPerThread = 110_000;
+        cluster.hotShares.add(BERTH);
+
+        for (int period = 1; period <= 40; period++) {
+            cluster.attemptsPerSecond = Math.min(60_000, 3_000 * period);
+            assertThat(cluster.runSeconds(3)).isZero();
         }
     }
 

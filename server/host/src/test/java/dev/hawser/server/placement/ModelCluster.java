@@ -1,6 +1,5 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.server.peers.Load;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
@@ -15,6 +14,7 @@ import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.Load;
 import dev.hawser.server.store.leader.LoadMeter;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -21,6 +21,10 @@ import java.util.stream.IntStream;
 /** A workload's shares, as one process loads and audits them. It holds only a few at a time. */
 public final class Dataset {
     private static final int SHARES_AT_ONCE = 8;
+
+    /** A larger port has more groups to keep busy. */
+    private static final int MAX_BATCHES = 50;
+
     private static final Duration DEADLINE = Duration.ofMinutes(2);
 
     private final Hawser hawser;
@@ -83,7 +87,7 @@ public final class Dataset {
 
     /** Neighbours tend to be in one group, so a batch takes shares that lie far apart, and all groups work at once. */
     private void inBatches(BiConsumer<List<Integer>, List<Share>> user) {
-        int batches = (names.size() + SHARES_AT_ONCE - 1) / SHARES_AT_ONCE;
+        int batches = Math.min(MAX_BATCHES, (names.size() + SHARES_AT_ONCE - 1) / SHARES_AT_ONCE);
         for (int batch = 0; batch < batches; batch++) {
             List<Integer> numbers = IntStream.iterate(
                             batch, number -> number < names.size(), number -> number + batches)

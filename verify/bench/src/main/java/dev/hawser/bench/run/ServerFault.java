@@ -1,6 +1,5 @@
 package dev.hawser.bench.run;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
@@ -17,6 +16,7 @@ import dev.hawser.bench.plan.Waits;
 import dev.hawser.launch.ServerProcess;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

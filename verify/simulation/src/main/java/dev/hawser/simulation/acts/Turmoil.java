@@ -36,7 +36,7 @@ public final class Turmoil {
         }
         if (balancing) {
             stage.timeline().note(() -> "the servers balance any load, and within seconds");
-            cluster.restartWith(new BalanceSettings(dice.scaled(Micros.ofMillis(70), Micros.ofMillis(200)), 1));
+            cluster.restartWith(new BalanceSettings(dice.scaled(Micros.ofMillis(70), Micros.ofMillis(200)), 1, 0));
         }
         var crowd = new Crowd(cluster, stage.audit(), mix, dice.fork());
         for (int left = dice.between(2, 5); left > 0; left--) {

@@ -24,7 +24,8 @@ final class ServerTunings {
                 .withReplication(drawReplication(usual.replication(), silence, dice))
                 .withStore(drawStore(usual.store(), dice))
                 .withGateway(drawGateway(usual.gateway(), dice))
-                .withBalance(new BalanceSettings(anyTime(dice), dice.scaled(1, 100_000)));
+                .withBalance(
+                        new BalanceSettings(anyTime(dice), dice.scaled(1, 100_000), dice.oneOf(0, 50, 100) / 100.0));
     }
 
     /** The order of the thresholds leaves the period of probes little freedom beside the tick. */

@@ -29,7 +29,7 @@ class BalanceTest {
     private final SimulatedClient console;
 
     BalanceTest() {
-        story.cluster.restartWith(new BalanceSettings(Micros.ofMillis(300), 100));
+        story.cluster.restartWith(new BalanceSettings(Micros.ofMillis(300), 100, 0.5));
         story.cluster.awaitReady();
         console = story.cluster.connect(shares);
     }

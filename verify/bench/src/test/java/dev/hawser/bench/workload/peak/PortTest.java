@@ -41,7 +41,9 @@ class PortTest {
         assertThat(peak.shares()).hasSize(1_600);
         assertThat(hot(port, Role.CONSOLE)).isEqualTo(360);
         assertThat(hot(port, Role.SERVICE)).isEqualTo(40);
-        assertThat(read).hasSize(8).allSatisfy(shares -> assertThat(shares).hasSize(400).doesNotHaveDuplicates());
+        assertThat(read)
+                .hasSize(8)
+                .allSatisfy(shares -> assertThat(shares).hasSize(400).doesNotHaveDuplicates());
         assertThat(read.stream().flatMap(List::stream).distinct()).hasSize(1_600);
     }
 
