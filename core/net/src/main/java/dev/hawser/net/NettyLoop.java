@@ -52,11 +52,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return Thread.currentThread() instanceof LoopThread thread ? thread.loop : null;
     }
 
-    /** Tells whether the caller runs on this loop, where it must not block. */
-    public boolean isCurrent() {
-        return eventLoop.inEventLoop();
-    }
-
     /** Returns the event loop with which this loop's channels are registered. */
     public EventLoop eventLoop() {
         return eventLoop;

@@ -71,10 +71,6 @@ public final class ServerProcess {
         return current != null && current.isAlive();
     }
 
-    public boolean isFrozen() {
-        return frozen;
-    }
-
     public long pid() {
         return Objects.requireNonNull(process, "the server was never started").pid();
     }

@@ -152,11 +152,6 @@ public final class Values {
         return parts;
     }
 
-    /** Does what {@link #toParts} does, but gives each part an array of its own. */
-    public static List<byte[]> copyParts(Tag tag, byte[] value) {
-        return toParts(tag, Slice.of(value)).stream().map(Values::copy).toList();
-    }
-
     /** Returns a map or record. The pairs must be in the order of their first halves' bytes. */
     public static byte[] ofPairs(Tag tag, NavigableMap<byte[], byte[]> pairs) {
         List<byte[]> parts = new ArrayList<>(2 * pairs.size());

@@ -12,7 +12,6 @@ import java.util.function.BiConsumer;
 public final class ByteWriter {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int FIRST_BYTES = 128;
     private static final int MAX_KEPT_BYTES = 128 << 10;
 
@@ -57,14 +56,6 @@ public final class ByteWriter {
         reserve(Long.BYTES);
         LONGS.set(array, size, value);
         size += Long.BYTES;
-        return this;
-    }
-
-    /** Writes four bytes, the most significant first. */
-    public ByteWriter writeFixedInt(int value) {
-        reserve(Integer.BYTES);
-        INTS.set(array, size, value);
-        size += Integer.BYTES;
         return this;
     }
 

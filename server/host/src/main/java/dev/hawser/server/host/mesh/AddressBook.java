@@ -52,10 +52,6 @@ final class AddressBook {
                 .toList();
     }
 
-    int listedCount() {
-        return listed.size();
-    }
-
     synchronized void reached(int server) {
         Trouble trouble = troubles.remove(server);
         if (trouble != null && trouble.logged() != null) {
