@@ -38,9 +38,10 @@ test("Node processes take numbers from one object by shortcuts, through its lead
   const [desk] = await auditor.create(['desk', 'left', 'right']);
   const holders = desk!.map<string>('holders', 'integer');
   await auditor.transact((tx) => desk!.map('numbers').put(tx, 'next', { next: 0 }));
-  const groupOf = await auditor.admin<Record<string, number>>('locate', { prefix: '' });
-  expect([groupOf.left, groupOf.right], 'the shares that need an excerpt').not.toContain(groupOf.desk);
-  const { leader } = (await auditor.admin<Status>('status')).groups.find((one) => one.group === groupOf.desk)!;
+  const { group } = await auditor.locate('desk');
+  const groupsOfOthers = [(await auditor.locate('left')).group, (await auditor.locate('right')).group];
+  expect(groupsOfOthers, 'the shares that need an excerpt').not.toContain(group);
+  const { leader } = (await auditor.admin<Status>('status')).groups.find((one) => one.group === group)!;
 
   // Each is given one of the two other servers, so the first leader is a shortcut away from all, and the next from half.
   const others = cluster.addresses.split(',').filter((_, i) => i + 1 !== leader);

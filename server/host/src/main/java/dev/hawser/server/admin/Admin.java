@@ -17,7 +17,6 @@ import dev.hawser.server.placement.Control;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out operators' commands. docs/operations.md lists them. */
@@ -59,7 +58,6 @@ public final class Admin {
                         directory.layout(),
                         answer.after(replies -> answer.accept(
                                 new StatusDigest(directory, replies, control.slowLeaders()::isSlow).status())));
-            case "locate" -> answer.accept(groupsOfShares(directory, Objects.toString(order.prefix(), "")));
             case "shares" ->
                 control.client()
                         .refresh(answer.after(latest -> answer.accept(ShareListing.of(
@@ -85,12 +83,6 @@ public final class Admin {
             case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", answer);
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }
-    }
-
-    private static Map<String, Integer> groupsOfShares(Directory directory, String prefix) {
-        Map<String, Integer> groups = new TreeMap<>();
-        directory.shares().withPrefix(prefix).forEach(share -> groups.put(share.name(), share.group()));
-        return groups;
     }
 
     private void move(Directory fresh, Order order, Answer<Object> answer) {

@@ -43,6 +43,6 @@ public record Order(
         return new Order(0, null, 0, backup, time, null, null);
     }
 
-    /** The result of every command but {@code status}, {@code shares} and {@code locate}. */
+    /** The result of every command but {@code status} and {@code shares}. */
     public record Done(String message) {}
 }

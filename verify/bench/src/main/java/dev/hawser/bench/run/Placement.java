@@ -4,14 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
 import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.plan.Plan;
-import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Workload;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,7 +26,6 @@ import java.util.stream.Stream;
 public record Placement(
         Map<Integer, String> addresses, Map<Integer, List<Integer>> replicas, List<Integer> groups, int hotGroup) {
     private static final int DIRECTORY = 0;
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /** Asks the cluster, which needs the admin right. */
     public static Placement of(Hawser hawser, Workload workload) {
@@ -48,18 +46,21 @@ public record Placement(
                 addresses.put(server.path("id").asInt(), server.path("address").asText());
             }
         }
-        // A gateway hears of new shares with the next heartbeats.
-        List<String> shares = workload.shares();
-        Waits.until(() -> locate(hawser, workload).has(shares.get(shares.size() - 1)), PATIENCE);
-        JsonNode located = locate(hawser, workload);
-        List<Integer> groups =
-                shares.stream().map(share -> located.required(share).asInt()).toList();
+        Map<String, Integer> groupOf = groupsByName(hawser, workload.prefix());
+        List<Integer> groups = workload.shares().stream()
+                .map(share -> Objects.requireNonNull(groupOf.get(share), share))
+                .toList();
         return new Placement(
                 addresses, replicas, groups, groups.get(workload.hotShare().orElse(0)));
     }
 
-    private static JsonNode locate(Hawser hawser, Workload workload) {
-        return Json.read(hawser.admin("locate", Json.write(Map.of("prefix", workload.prefix()))), JsonNode.class);
+    private static Map<String, Integer> groupsByName(Hawser hawser, String prefix) {
+        JsonNode listing = Json.read(hawser.admin("shares", Json.write(Map.of("prefix", prefix))), JsonNode.class);
+        Map<String, Integer> groups = new HashMap<>();
+        for (JsonNode share : listing.path("shares")) {
+            groups.put(share.path("name").asText(), share.path("group").asInt());
+        }
+        return groups;
     }
 
     /** Returns the servers of the hot share's group, its leader first. */

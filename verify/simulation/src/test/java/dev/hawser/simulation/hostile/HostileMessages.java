@@ -37,7 +37,7 @@ final class HostileMessages {
             "force-rejoin",
             "begin-restore",
             "finish-restore",
-            "locate",
+            "shares",
             "%s");
     private static final List<String> ARGUMENTS = List.of("server", "group", "groups", "backup", "time");
     private static final List<String> ARGUMENT_VALUES = List.of(
