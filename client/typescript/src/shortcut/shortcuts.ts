@@ -47,7 +47,7 @@ export class Shortcuts implements Surroundings {
 
   readonly #byGateway = new Map<string, Shortcut>();
   readonly #restsUntilMs = new Map<string, number>();
-  /** A share never moves between groups. */
+  /** The group of each share, as the gateway last told it. */
   readonly #groupOf = new Map<number, number>();
   #excerptsAwaited = 0;
   #ticker: ReturnType<typeof setInterval> | undefined;

@@ -237,8 +237,7 @@ public final class Connection {
                 tend(session);
             }
             // After a pause, one frozen gateway would use up all the time that commits wait. At other times a slow
-            // welcome is more
-            // likely a herd's doing, which candidates would add to.
+            // welcome is more likely a herd's doing, which candidates would add to.
             if (session.isWelcomed() || health.hasJustWoken()) {
                 chooser.onAsked();
             }

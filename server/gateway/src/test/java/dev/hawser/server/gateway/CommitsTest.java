@@ -99,9 +99,8 @@ class CommitsTest {
 
     @Test
     void aLateYesToOneCopyOfAReadOnlyAttemptCoversOnlyTheSharesThatThatCopyHad() {
-        // The gate has moved to the second group, which the process knows and this gateway does not yet. Its previous
-        // run
-        // has sent each group its part, and their votes are still on the way.
+        // The gate has moved to the second group, which the process knows and this gateway does not yet. The gateway's
+        // previous run has sent each group its part, and their votes are still on the way.
         List<Part> reads = Stream.of(yard, scene.gate)
                 .map(share -> new Part(share.id(), List.of(Key.of("k")), List.of(), List.of()))
                 .toList();

@@ -28,8 +28,7 @@ class CauseAndEffectTest {
         List<Snapshot> seen = new ArrayList<>();
         onlooker.hawser().watch(Runnable::run, (snapshot, changes) -> seen.add(snapshot));
         // The effect's group has a queue for one object, and so stamps its batches in the past. The cause's groups are
-        // busy
-        // with commits across groups, and so propose times that lie ahead.
+        // busy with commits across groups, and so propose times that lie ahead.
         new Writers(story, 12).repeat("storm", (writer, tx) -> {
             writer.rewrite(tx, "share1", "hot");
             writer.share("share2").counter("other").add(tx, 1);
