@@ -7,6 +7,7 @@ import dev.hawser.simulation.acts.LostGroups;
 import dev.hawser.simulation.acts.Maintenance;
 import dev.hawser.simulation.acts.PartialCut;
 import dev.hawser.simulation.acts.Recovery;
+import dev.hawser.simulation.acts.Reshuffle;
 import dev.hawser.simulation.acts.ShipCalls;
 import dev.hawser.simulation.acts.Stage;
 import dev.hawser.simulation.acts.Storm;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The run of one seed. A random cluster serves random applications through random faults. Then the faults are healed,
- * and it must recover. Each run goes on to one more act with time limits of its own, and some then delete shares. Last, both oracles judge it all.
+ * and it must recover. Each run goes on to one more act with time limits of its own, and some then move and delete shares. Last, both oracles judge it all.
  */
 public final class Simulation {
     private final long seed;
@@ -76,6 +77,8 @@ public final class Simulation {
             playLastAct(stage);
             if (dice.chance(0.2)) {
                 new ShipCalls(stage).play();
+            } else if (dice.chance(0.15)) {
+                new Reshuffle(stage).play();
             }
         } finally {
             // A wrong answer explains more than the stall or the crash that it led to, so it takes their place.
