@@ -62,6 +62,11 @@ final class Doubts {
         return perhapsArrived.retainAll(current);
     }
 
+    /** Forgets what a closed share had. Its name may next be that of a new share, and if it is opened again, that is a catch-up. */
+    void onClosed(String share) {
+        arrivals.values().forEach(shares -> shares.remove(share));
+    }
+
     private static Set<TxId> collectIds(Collection<LiveShare> shares) {
         Set<TxId> found = new HashSet<>();
         shares.forEach(share -> share.doubts().forEach(doubt -> found.add(doubt.id())));

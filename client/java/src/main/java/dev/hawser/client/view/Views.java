@@ -356,6 +356,8 @@ public final class Views {
         hide(share.handle);
         forget(share);
         staging.remove(share);
+        stagedEntries.removeIf(stretch -> stretch.share().equals(share.handle.name()));
+        doubts.onClosed(share.handle.name());
         adrift.remove(share);
         unavailable.remove(share);
         layoutStale = true;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.hawser.InDoubtException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Outcome;
 import dev.hawser.Ref;
@@ -179,6 +180,20 @@ class DeletedShareTest {
         assertThat(loaded).containsExactly("box");
         assertThat(yard.get(snapshot(), "box")).isEqualTo("gone");
         assertThat(story.await(operator.hawser().resolveAsync(id))).isInstanceOf(Resolution.Committed.class);
+    }
+
+    @Test
+    void aNewShareDoesNotHoldTheViewBackForACommitThatItsNamesakeHad() {
+        story.loseBallotsTo(YARD);
+        load("box");
+        story.passMillis(3_000);
+        delete();
+        awaitNews();
+
+        Share successor = create(planner);
+
+        assertThat(boxesIn(successor).size(snapshot())).isZero();
+        assertThatThrownBy(() -> yard.get(snapshot(), "box")).isInstanceOf(InDoubtException.class);
     }
 
     @Test
