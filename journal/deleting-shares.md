@@ -39,7 +39,7 @@ These were found by reading.
 - A late copy of the command that created a share brought it back. The command now names the highest id that its sender knew, and does nothing if a higher one has been deleted. That needs no state.
 - `Delete` and `Reopen` by name could reach a successor. `Reopen` would have applied the new share's net change to the old share's copy. Both name ids.
 - An open with `create` first checked that the shares which the identity may not create exist, and then asked to create all. A deletion in between would have let a reader create one.
-- A backup could take a cut from before objects were moved out of a share, and leave that share out because it had been deleted since. It now starts again after any deletion.
+- A backup could take a cut from before objects were moved out of a share, and leave that share out because it had been deleted since. It now starts again after any deletion, and waits for one that has not finished.
 - Deleting a large share adds a few bytes to the log, so no checkpoint was due, and the disk kept it. Dropped bytes now count towards the next checkpoint.
 
 The first oracle of the simulation's act read its last snapshot just after resolving, and met a doubt that had yet to be lifted (seed 743). It now reads in a transaction, which waits.

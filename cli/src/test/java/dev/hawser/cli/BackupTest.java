@@ -26,8 +26,10 @@ import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Folders;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.admin.ShareListing;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -134,6 +137,42 @@ class BackupTest {
                     application.delete("call");
                 }
             });
+
+            Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(60)).writeTo(file);
+
+            assertThat(manifest.shares()).containsExactly("yard");
+            assertThat(manifest.objects()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void whatIsMovedOutOfAShareBeforeItsGroupHearsOfItsDeletionIsInTheCut()
+            throws IOException, OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser application = cluster.connect();
+            SharedCounter aboard = application.create("call").counter("boxes");
+            SharedCounter ashore = application.create("yard").counter("boxes");
+            application.run(tx -> aboard.add(tx, 1));
+            Hawser backup = cluster.connect();
+            var listings = new AtomicInteger();
+            // For twenty listings the directory has marked the share, and its group still takes commits.
+            InvocationHandler slowDeletion = (proxy, method, arguments) -> {
+                if (method.getName().equals("admin") && listings.incrementAndGet() <= 20) {
+                    var call = new ShareListing.Item("call", 0, 1, 1, true);
+                    var yard = new ShareListing.Item("yard", 0, 1, 1, false);
+                    return Json.write(new ShareListing(1, List.of(call, yard)));
+                }
+                if (method.getName().equals("admin") && listings.get() == 21) {
+                    application.run(tx -> {
+                        aboard.add(tx, -1);
+                        ashore.add(tx, 1);
+                    });
+                    application.delete("call");
+                }
+                return method.invoke(backup, arguments);
+            };
+            var overtaken = (Hawser)
+                    Proxy.newProxyInstance(Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, slowDeletion);
 
             Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(60)).writeTo(file);
 

@@ -69,9 +69,13 @@ public final class Cut {
                     || System.nanoTime() - listedAtNanos > snapshot.age().toNanos();
             // The snapshot may hold half of a commit whose other half is in a share created meanwhile. Such a share
             // existed before the snapshot was taken, so a list asked for afterwards has it, or counts its deletion.
-            long deletionsBefore = listing.deletions();
+            ShareListing before = listing;
             listing = list(hawser);
-            if (listing.deletions() != deletionsBefore) {
+            // A share whose deletion has only begun may still take commits, until its group has heard.
+            Optional<ShareListing.Item> dying =
+                    before.shares().stream().filter(ShareListing.Item::deleting).findFirst();
+            boolean metDeletion = dying.isPresent() || listing.deletions() != before.deletions();
+            if (metDeletion) {
                 listedAtNanos = System.nanoTime();
             }
             List<ShareCopy> copies = live(listing)
@@ -86,8 +90,9 @@ public final class Cut {
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else if (copies.size() < live(listing).count()) {
                 obstacle = "new shares are created faster than they can be opened";
-            } else if (!isFresh || listing.deletions() != deletionsBefore) {
-                obstacle = "shares are deleted without a pause";
+            } else if (!isFresh || metDeletion) {
+                obstacle = dying.map(share -> "the deletion of the share " + share.name() + " has not finished")
+                        .orElse("shares are deleted without a pause");
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else if (doubtful.isPresent()) {
                 obstacle = "a commit to the share " + doubtful.get().name() + " is in doubt";
