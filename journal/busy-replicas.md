@@ -44,6 +44,9 @@ So the test had come to judge speed. It now demands that every share in that sna
 In that form it passed 25 of 26 runs with three spinning processes on each core, and 7 of 7 with four. In the run that failed, at a load of 115, the test's own JVM stood still for 2.5 s. That JVM carries the proxies between the servers,
 so the directory's leader really was cut off, and all three servers' control threads stood still for a second too. The two elections in the table's last rows were in the directory's group too, but we have no trace of them.
 
+The whole of `mvn verify` passed on two cores in 21.5 minutes before these changes. After them it passed in 45, with a spinning process on each core and much else on the machine.
+The tests that run in real time also passed with three spinning processes on each core, and those of the TypeScript client and the pages with two.
+
 ## What we did not do
 
 - **Longer timeouts** would slow every failover.
