@@ -119,3 +119,49 @@ No unit test covers the hub's check that a pledge is for its own index. Without 
 **`votesAreNotChasedWhileAllOfThemAreSlow` is tight, and the system is not at fault.** It demands over 40 commits in 2 s. Its eight writers move nearly in step and each commit takes about 350 ms, so
 the window holds five or six rounds: 40 to 49 commits over 150 seeds, and just 40 in three of them. Over the next 10 s every seed made 43.4 to 46.4 in each 2 s, and before these changes 43.4 to 46.6.
 Two other seeds exceed the bound on chases, with 5 and 10, where 62 did before. The test is unchanged.
+
+## A reading of moves, deletions and lost groups
+
+Somebody who had written none of it read the moves of shares (store, hub and `Split`), deletion, shares that leave and rejoin a view, filtered feeds, excerpts and `Intake` in both clients, the gate for
+rejoining replicas, and the recovery of the write-ahead log. Neither bug that they found lies within one mechanism.
+
+- **A backup could lose an object.** It left out a share as soon as the directory had marked it for deletion. But the share takes commits until its group has heard, so one could move an object out of it after the cut,
+  and the backup then had the object in neither share. A cut now waits until the deletion has finished. The price is that a deletion which waits for a lost group holds a backup up too. `BackupTest`, which fakes the listing to hold that moment open.
+- **A new share could freeze a view.** The Java client noted by name which shares had a commit that was still in doubt elsewhere. After such a share was deleted and another created under its name, the view stood still for as long as
+  the doubt lasted, and the creation never returned. The note now goes with the share. The TypeScript client notes ids. `DeletedShareTest`.
+
+The simulation tried these mechanisms mostly one at a time, so it got an act in which they meet, `Reshuffle`. It found nothing: 2,650 seeds of the act alone passed, and 2,000 in which it followed a turmoil and nearly always had random faults too.
+Of four faults planted to try it, it caught two within 105 seeds: a hub that drops the entries that it missed in a move, and one that takes entries from a share's earlier stay. It did not catch, in a minute each,
+a hub that follows the seal of an earlier stay, or an age that ignores the seal's time. So those two rules rest on reading more than on this act.
+
+| Suspicion | Why not |
+|---|---|
+| A hub follows a seal to a target that the share has not reached, and takes that group's closed times. | Nothing is written between the seal and the arrival, and the target's commits lie above all that it has closed or pledged. |
+| A share returns to a group whose feed the hub is far behind on. | Older entries are dropped by the seal's time or the copy's index, and older seals by the number of the move. |
+| A pass from a deposed leader overwrites newer objects. | It also lowers the time up to which the target has everything, so the next pass brings them again. |
+| The unlogged no is wrong once the share has left and come back. | Keys keep their times, and forgotten deletes their horizon, so the read stays stale. |
+| A process names a group that has no note of the share, which would pass its reads as those of an empty one. | An honest process hears of a target only after the seal, and that needs a pass in the target's log. |
+| A hub takes a share that its directory lacks for a deleted one. | It holds only shares that it found in its own copy, which never goes back. |
+| A shortcut's frame speaks for a deleted share whose last commits it never had. | Its gateway says so before any frame, and both clients then drop the shortcut. |
+| A share's entries are missed between two filters. | They are collected only from the first feed with a filter that has the share, and the copy must be no older. |
+| A share returns below a view that a shortcut has moved. | The process tells its view before it asks, and takes nothing ahead until the frame has ended. |
+| A share returns with a commit whose doubt the process forgot while the share was aside. | Every return counts as a catch-up, and the doubt names the other shares. |
+| A rejoining voter counts if the candidate heard it at any time before standing, and not only in the poll. | All that is needed is that the other votes were cast after it started. A voter that had stood in a later term by then would refuse. |
+| A busy replica's repeated beats keep a deposed leader's reads alive. | No read rests on beats, only on a batch that has been applied. |
+| A crash while damage is set aside hides it, or a reused segment's number revives old cells. | The note of incompleteness is durable first, and every spare file is deleted at the start. |
+
+Two things were left. Shares that return together stay out together, if one of them would tear the view. And a new group refuses ids that are older than one resolved before it, which a moved share now meets too.
+
+### The tests that were replaced with those changes
+
+| Test | Verdict |
+|---|---|
+| The audit's ragged network, `CutOff` with a drawn tuning, `Recovery` | Stricter. |
+| A throttled message speeds up when the throttle is lifted | As strict. The old model went on with a fault that it had called healed. |
+| `PathsTest`, `TurnTakingTest`, `TroubledProcessTest`, the port's judge | As strict, but for the cases of mechanisms that were deleted. |
+| `LargeTransactionTest` | As strict. A share may now be set aside where the whole view used to stand still, which the test never bounded. |
+| `FallingBehindTest` | It no longer checked that the slow watcher gets the commit at all. It does again. |
+| `LimiterTest` | It had been given 3 s to reopen where it had 2. At 2 s the limit was one call short, so the growth is now rounded and not cut off, and the test has its 2 s back. That was not benchmarked. |
+| The audit's judge of watchers | An unavailable share excused silence about a commit even in the shares that the view held. It no longer does. `DoctoredRecordTest`. |
+| `NobodyStarvesTest` | Its 3 s body moved to `SlowHolderTest` with the same bounds, but under a longer limit on turns. With the default limit such a body is now refused unless it says that it is long. |
+| `StalledLinkTest`, `InterruptedCommitTest` | **Weaker, as the system is.** Without relays, a part that is not delivered aborts its commit, and holds views for up to 750 ms where it was 250 ([deleting](deleting-on-the-servers.md)). |
