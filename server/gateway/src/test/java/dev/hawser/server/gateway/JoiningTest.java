@@ -8,6 +8,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,23 @@ class JoiningTest {
         process.askToOpen(yard);
         scene.runMillis(150);
         assertThat(process.holds(yard)).isTrue();
+    }
+
+    @Test
+    void aFeedThatWasFilteredForTheEarlierSharesDoesNotHideACommitToTheOneThatHasJoined() {
+        ScriptedProcess process = scene.process(yard);
+        List<ToGroup.Follow> forTheYardAlone = scene.first.take(ToGroup.Follow.class);
+        process.askToOpen(scene.gate);
+        scene.runMillis(50);
+        assertThat(process.holds(scene.gate)).isTrue();
+
+        // A leader uses the filter that has reached it last, which can be an old one that was held up.
+        scene.first.receive(forTheYardAlone.get(forTheYardAlone.size() - 1));
+        long time = scene.first.commit(scene.gate, set("a", 1));
+        scene.runMillis(1_000);
+
+        assertThat(process.view).isGreaterThanOrEqualTo(time);
+        assertThat(process.counters(scene.gate)).containsKey("a");
     }
 
     @Test
