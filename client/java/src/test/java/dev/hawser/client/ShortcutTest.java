@@ -198,6 +198,22 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void anOpenTellsTheMainSessionOfTheViewEvenWhileATurnIsUnderWay() {
+        gateway.send(end(101), berthThrough(110));
+        rewriteSlot("!");
+        askedOf(leader);
+        leader.send(end(105));
+        assertThat(client.snapshot().time()).isEqualTo(105);
+        assertThat(gateway.takeAll(ToGateway.Have.class)).isEmpty();
+
+        var opening = client.openAsync(List.of("gate"));
+        loop.passMillis(1);
+
+        assertThat(opening).isNotDone();
+        assertThat(gateway.take(ToGateway.Have.class).view()).isEqualTo(105);
+    }
+
+    @Test
     void aShareJoinsNoLowerThanTheViewWhichStandsStillMeanwhile() {
         gateway.send(berthThrough(110));
         leader.send(end(105));
