@@ -16,7 +16,7 @@ share, and the feed was made under the filter from before, that proof is false a
 | Filter in the hub | It saves the applying, but not the bytes or the parsing |
 | **One filter for each hub and group, which every feed names** | The hub keeps one position in each group, as before. A feed that names an earlier filter counts as lost, and losing a feed was already handled |
 
-Only the last was built. A hub's filters are numbered from a random start, so a feed that was made for its previous run cannot pass. [Trap 42](traps) accepts an outdated filter, and the simulation catches it.
+Only the last was built. A hub's filters are numbered from a random start, so a feed that was made for its previous run cannot pass. [Trap 42](traps) accepts an outdated filter, and both the simulation and `JoiningTest` catch it.
 
 Feeds now differ from hub to hub, so the leader can no longer encode one message for all. The mechanism for that went.
 

@@ -26,7 +26,7 @@ The models of closed times and of parking found nothing. The first run of the fo
 
 ## Results
 
-Spin 6.5.2, on a machine that others kept busy. The small cases are those of the build, and took 23 s in all, four at a time. Bounds that are not given are the defaults at the top of each model.
+Spin 6.5.2, on a busy machine. The small cases are those of the build, and took 23 s in all, four at a time. Bounds that are not given are the defaults at the top of each model.
 
 | Model | Bounds | Size | Properties | States | Seconds |
 |---|---|---|---|---|---|

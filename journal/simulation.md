@@ -1,6 +1,6 @@
 # The simulation: what it found, and how we know that it can fail
 
-`docs/simulation.md` says what a run does. All times here are from a machine that others kept busy (load 50 to 115 on 32 cores).
+`docs/simulation.md` says what a run does. All times here are from a busy machine (load 50 to 115 on 32 cores).
 
 ## The first runs were clean, which proved little
 
@@ -67,56 +67,77 @@ One thing seen and left: coarse clocks that tick out of step pull each other for
 ## Traps
 
 `traps/run.sh` plants each patch in a scratch copy, runs seeds from 1 until one fails, and checks that this seed passes without the patch. Traps 1 to 14 are the
-variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. The last column is the first seed
-in later runs, with a closed time for each share.
+variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. The table is from a run of all 60 on `05a16a5e`.
+For a trap that a test catches, the brackets say what random seeds did when they were last tried.
 
-| Trap | First seed | Caught as | Later |
-|---|---|---|---|
-| 1. A no is not logged | 38 | lost commit | 16 |
-| 2. A yes is forgotten before all have decided | 210 | lost commit | 91 |
-| 3. Prepared attempts expire | 2 | misordered times | 2 |
-| 4. Votes are matched by id alone | 3 | the store's own invariant (in an earlier run: refused but applied) | 6 |
-| 5. Only groups that know the id are fenced | 2 | aborted read | 2 |
-| 6. A closed time from the leader's memory | 1 | torn view | 1 |
-| 7. Appends share a mark | 142 | model: ordered against real time | 290 |
-| 8. A key's write time is not a maximum | 283 | model: replay differs | 106 |
-| 9. Committing below `last` | 9 | misordered times | 1 |
-| 10. A "latest" read that ignores marks | 6 | cycle | 6 |
-| 11. No read marks | 1 | misordered times | 1 |
-| 12. A group that was only read keeps its `last` | 52 | misordered times | 5 |
-| 13. Closing past a prepared writer | 1 | the hub's own invariant | 1 |
-| 14. A client's birth moves cluster time | 1 | a time that no clock has reached | 1 |
-| 15. A read-only commit without a quorum | 211 | model: stale read (earlier: cycle) | 1019 |
-| 16. `Latest` ignores prepared writers | 30 | understated age | 29 |
-| 17. A parked commit is shown in part | 3 | watcher got a split commit | 3 |
-| 18. The floor follows one clock | 375 | expired too soon | 265 |
-| 19. Bounds ignore prepared adds | 4 | model: bound broken | 4 |
-| 20. Forgotten deletes pass validation | 17 | model: replay differs | 122 |
-| 21. Turns hold nobody off | 2 | starved in a storm | 39 |
-| 22. Nothing is parked | 3 | a bystander is stuck | 3 |
-| 23. The log is not synced | 4 | divergent reads | 3 |
-| 24. A restarted replica votes at once | 38 | never ready (earlier: lost commit) | 57 |
-| 25. Four voters commit on two | **none in 1,500** | only replication's `MovingTest` catches it | not run |
-| 26. A net change from behind the horizon | 12 | model: replay differs | 11 |
-| 27. The last voter ignores the others' proposals | | lost commit | 3 |
-| 28. The last voter commits alone when tired of waiting | | model: replay differs | 3 |
-| 29. The last voter takes one yes for all | | aborted read | 3 |
-| 30. Only the first share written is held back | | the store's own invariant | 4 |
-| 31. Merging a shortcut's frames trims too much | 1 | divergent reads | not run |
-| 32. An open does not say how far a shortcut has got | 221 | the client's own invariant | not run |
-| 33. A catch-up is applied below the view | 365 | model: replay differs | not run |
-| 34. `Latest` trusts the closed times, which pass an attempt once its time is known | | understated age; also `LatestTimesTest` | 498 |
-| 35. A new leader ignores what the last may have [pledged](pledges.md) | | `LateMessagesTest`: a commit below the pledge | **none in 1,000** |
-| 36. A pledge passes a batch in flight | | the hub's own invariant | 1 |
-| 37. An answer to a gateway's earlier run is believed | | `LateMessagesTest`: a share opens without a confirmed commit | **none in 300** |
-| 38. A read-only attempt's guards are not reads | | `LateMessagesTest`: guards pass that never held together | **none in 300** |
-| 39. A verdict is taken for that of another attempt | | `OutcomesTest` | **none in 300** |
-| 40. A vote is sent before its fsync | | `VoteDurabilityTest`: a leader is elected while the vote waits for its disk | **none in 300** |
-| 41. A rejoining voter started after the poll, as was allowed until a [model](models.md) found it out | | `RejoiningTest` | **none in 100,000** |
-| 42. A feed that was made with an outdated filter is accepted | | divergent reads | 895 |
-| 43. An excerpt reaches its group's `last`, past its share's closed time | | model: replay differs | 2 |
+| Trap | Caught by, or as | First seed |
+|---|---|---|
+| 1. A no is not logged | aborted read | 15 |
+| 2. A yes is forgotten before all have decided | lost commit | 55 |
+| 3. Prepared attempts expire | lost commit | 3 |
+| 4. Votes are matched by id alone | model: replay differs | 20 |
+| 5. Only groups that know the id are fenced | aborted read | 2 |
+| 6. A closed time from the leader's memory | torn view | 236 |
+| 7. Appends share a mark | `ApplierTest` | (2,808) |
+| 8. A key's write time is not a maximum | model: replay differs | 25 |
+| 9. Committing below `last` | the hub's own invariant | 1 |
+| 10. A "latest" read that ignores marks | cycle | 5 |
+| 11. No read marks | misordered times | 2 |
+| 12. A group that was only read keeps its `last` | model: replay differs | 17 |
+| 13. Closing past a prepared writer | the hub's own invariant | 2 |
+| 14. A client's birth moves cluster time | a time that no clock has reached | 2 |
+| 15. A read-only commit without a quorum | an honest read is refused | 9 |
+| 16. `Latest` ignores prepared writers | understated age | 86 |
+| 17. A parked commit is shown in part | a watcher got a split commit | 21 |
+| 18. The floor follows one clock | expired too soon | 41 |
+| 19. Bounds ignore prepared adds | model: bound broken | 2 |
+| 20. Forgotten deletes pass validation | model: replay differs | 2 |
+| 21. Turns hold nobody off | starved in a storm | 14 |
+| 22. Nothing is parked | a bystander is stuck | 3 |
+| 23. The log is not synced | servers never get ready | 1 |
+| 24. A restarted replica votes at once | servers never get ready | 2 |
+| 25. Four voters commit on two | `MovingTest` | (none in 1,500) |
+| 26. A net change from behind the horizon | model: a view differs | 16 |
+| 27. The last voter ignores the others' proposals | model: replay differs | 2 |
+| 28. The last voter commits alone when tired of waiting | model: replay differs | 9 |
+| 29. The last voter takes one yes for all | aborted read | 3 |
+| 30. Only the first share written is held back | the hub's own invariant | 2 |
+| 31. Merging a shortcut's frames trims too much | inconsistent snapshot | 1 |
+| 32. An open does not say how far a shortcut has got | `ShortcutTest` | (1,520) |
+| 33. A catch-up is applied below the view | `ShortcutTest` | (3,468) |
+| 34. `Latest` trusts the closed times, which pass an attempt once its time is known | understated age | 117 |
+| 35. A new leader ignores what the last may have [pledged](pledges.md) | `LateMessagesTest` | (none in 1,000) |
+| 36. A pledge passes a batch in flight | the hub's own invariant | 1 |
+| 37. An answer to a gateway's earlier run is believed | `LateMessagesTest` | (none in 300) |
+| 38. A read-only attempt's guards are not reads | `LateMessagesTest` | (none in 300) |
+| 39. A verdict is taken for that of another attempt | `OutcomesTest` | (none in 300) |
+| 40. A vote is sent before its fsync | `VoteDurabilityTest` | (none in 300) |
+| 41. A rejoining voter started after the poll, as was allowed until a [model](models.md) found it out | `RejoiningTest` | (none in 100,000) |
+| 42. A feed that was made with an outdated filter is accepted | `JoiningTest` | (3,001) |
+| 43. An excerpt reaches its group's `last`, past its share's closed time | model: a view differs | 21 |
+| 45. The argument of `drain` is not checked | `HostileClientsTest` |  |
+| 49. The copies of a read-only attempt are split differently | `CommitsTest` | (none in 4,200) |
+| 50. A share that returns is shown with a commit that another has in doubt | a watcher got a split commit | 663 |
+| 51. A share that returns is asked for from the view, and not from its copy | model: a view differs | 14 |
+| 52. A share that is set aside stays in the view | model: a view differs | 14 |
+| 60. A gateway chooses an attempt's groups | model: replay differs | 17 |
+| 61. A share is sealed beside a prepared attempt | lost commit | 12 |
+| 62. A share's arrival does not raise `last` | a view has half of a commit | 135 |
+| 63. A pass of a move claims to reach `last` | divergent read | 156 |
+| 64. A hub skips the entries that it has missed since the seal | model: a view differs | 176 |
+| 65. A view passes the target's round below the seal | `FramesTest` | (none in 1,200) |
+| 66. A share that has yet to arrive is copied | divergent read | 96 |
+| 70. A deleted share is copied as empty | a deleted share opens | 71 |
+| 71. A share is dropped under a prepared writer | `DeletedShareTest` | (none in 3,000) |
+| 72. An open trusts the directory's copy | a deleted share opens | 9 |
+| 73. A deleted share takes commits | a commit after the deletion | 37 |
+| 74. A late command creates a deleted share again | `DeletedShareTest` |  |
 
-A trap that seeds do not reach names a test in its patch, and `run.sh` demands that this test fails with it.
+A trap that seeds do not reach names a test in its patch, and `run.sh` demands that this test fails with it. So do 7, 32, 33 and 42. On `05a16a5e` the simulation still caught them, but only after 1,500 to 3,500 seeds,
+and any change to the code could put that beyond the script's 5,000. No test noticed 32 or 42 by itself, so those two stories are new.
+
+The first failure is not always the harm that a trap is about. Of 1,500 seeds on `05a16a5e`, trap 15 failed 165 because its early check also refuses honest reads, and only seed 415 showed a cycle.
+Trap 24 first keeps a server from getting ready, and gave divergent reads at seed 9 and a lost commit at seed 118.
 
 ### What the survivors taught
 

@@ -4,7 +4,7 @@
 #   journal/traps/run.sh [PATCH...]     default: all of them
 #   SEEDS=5000 THREADS=8                how many seeds a trap may survive, and how many run at once
 #
-# A trap that random seeds do not reach has a line "Test: SomeTest" above its changes, and that test must fail instead.
+# A trap that random seeds seldom or never reach has a line "Test: SomeTest" above its changes, and that test must fail.
 #
 # Prints one line for each trap, and exits non-zero if one survives or no longer applies. The sources are not touched.
 set -euo pipefail
