@@ -47,7 +47,8 @@ public final class Fields {
     public static byte[] merge(byte[] object, byte[] patch) {
         var merged = new ByteWriter(object.length);
         merge(FieldWalk.over(object), object.length, FieldWalk.over(patch), merged);
-        return merged.toArray();
+        // Most patches leave the size as it was, and every replica and gateway makes this object.
+        return merged.size() == object.length ? merged.toSlice().array() : merged.toArray();
     }
 
     /** Returns the patch that has the effect of one patch and then another. Unlike {@link #merge}, it keeps the removals. */
