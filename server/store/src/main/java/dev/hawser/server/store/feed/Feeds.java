@@ -54,6 +54,17 @@ public final class Feeds {
         followers.values().forEach(follower -> send(follower, pledged));
     }
 
+    /**
+     * Feeds only this server's hub, which serves the shortcuts. The others get the step with the next one, since a packet to each would
+     * now go out ahead of the next turn's grant.
+     */
+    public void onAppliedInHaste() {
+        Follower own = followers.get(context.courier().self());
+        if (own != null) {
+            send(own, pledge.get());
+        }
+    }
+
     public void dropLapsed() {
         followers
                 .values()

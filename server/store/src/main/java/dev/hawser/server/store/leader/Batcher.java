@@ -34,7 +34,7 @@ final class Batcher {
 
     /** How soon a command needs a batch. */
     enum Haste {
-        /** It writes a hot key, so it gets a second batch without waiting for the one in flight. */
+        /** It writes a hot key, so it gets a small batch of its own without waiting for the one in flight. */
         OVERTAKE,
         /** It goes as soon as no batch is in flight. */
         NEXT,
@@ -53,7 +53,7 @@ final class Batcher {
     private record Item(@Nullable Command command, Callback callback) {}
 
     /** A batch that has been proposed. */
-    private record Flight(List<Item> items, long proposedAtMicros, int bytes) {}
+    private record Flight(List<Item> items, long proposedAtMicros, int bytes, boolean overtakes) {}
 
     /** Some rounds of replication, added up. */
     record Rounds(int count, long micros, long bytes) {
@@ -73,12 +73,12 @@ final class Batcher {
     private final Margins margins;
     private final PriorityQueue<Early> early = new PriorityQueue<>(Comparator.comparingLong(Early::time));
     private final Deque<Item> queued = new ArrayDeque<>();
+    private final Deque<Item> overtaking = new ArrayDeque<>();
     private final Deque<Flight> inFlight = new ArrayDeque<>();
     private final ByteWriter out = new ByteWriter();
     private final long firstBatchAtMicros;
 
     private long dueAtMicros = NEVER;
-    private boolean overtaking;
     private boolean proposalPosted;
     private Timer timer = Timer.NONE;
     private long timerAtMicros = NEVER;
@@ -99,7 +99,7 @@ final class Batcher {
     }
 
     boolean isFull() {
-        return queued.size() + early.size() >= MAX_QUEUED;
+        return queued.size() + overtaking.size() + early.size() >= MAX_QUEUED;
     }
 
     /** Returns how long the latest batch took from being proposed to being applied. */
@@ -119,6 +119,11 @@ final class Batcher {
         return dueAtMicros <= context.nowMicros();
     }
 
+    /** Tells whether the batch that is about to be applied has overtaken, and an ordinary one will follow it soon. */
+    boolean isOvertakingAnother() {
+        return inFlight.element().overtakes() && (isInFlight(false) || isBusy());
+    }
+
     /** Returns the stamp that a batch would get now. */
     long stamp() {
         return stamps.next(margins.stamp());
@@ -132,10 +137,14 @@ final class Batcher {
 
     /** Logs the command. With none, the callback still runs only once a batch that was proposed after this call has been applied. */
     void log(@Nullable Command command, Haste haste, Callback callback) {
+        if (haste == Haste.OVERTAKE && !inFlight.isEmpty()) {
+            overtaking.add(new Item(command, callback));
+            planOvertaking();
+            return;
+        }
         queued.add(new Item(command, callback));
         long lingerMicros = haste == Haste.LINGER ? context.settings().lingerMicros() : 0;
         dueAtMicros = Math.min(dueAtMicros, context.nowMicros() + lingerMicros);
-        overtaking |= haste == Haste.OVERTAKE;
         plan();
     }
 
@@ -163,6 +172,7 @@ final class Batcher {
             }
         };
         inFlight.forEach(flight -> flight.items().forEach(collect));
+        overtaking.forEach(collect);
         queued.forEach(collect);
         return attempts;
     }
@@ -183,6 +193,7 @@ final class Batcher {
         for (Item item : flight.items()) {
             item.callback().onApplied(item.command() == null ? null : nextVote.next());
         }
+        planOvertaking();
         plan();
     }
 
@@ -193,7 +204,7 @@ final class Batcher {
 
     /** Has a batch proposed at the end of this pass of the loop if one is due, or else looks again when one will be. */
     private void plan() {
-        if (stopped || proposalPosted || inFlight.size() > (overtaking ? 1 : 0)) {
+        if (stopped || proposalPosted || isInFlight(false)) {
             return;
         }
         long now = context.nowMicros();
@@ -215,6 +226,21 @@ final class Batcher {
         }
     }
 
+    private boolean isInFlight(boolean overtakes) {
+        return inFlight.stream().anyMatch(flight -> flight.overtakes() == overtakes);
+    }
+
+    private void planOvertaking() {
+        if (!overtaking.isEmpty()) {
+            context.loop().execute(() -> {
+                if (!stopped && !overtaking.isEmpty() && !isInFlight(true)) {
+                    proposedStamp = stamp();
+                    proposeFrom(overtaking, true);
+                }
+            });
+        }
+    }
+
     private void propose() {
         proposalPosted = false;
         if (stopped) {
@@ -224,14 +250,19 @@ final class Batcher {
         while (!early.isEmpty() && early.element().time() <= proposedStamp) {
             queued.add(early.remove().item());
         }
+        proposeFrom(queued, false);
+        dueAtMicros = queued.isEmpty() ? NEVER : context.nowMicros();
+    }
+
+    private void proposeFrom(Deque<Item> waiting, boolean overtakes) {
         if (context.heap().isClusterFull()) {
-            queued.addFirst(new Item(new Command.ForbidGrowth(), unused -> {}));
+            waiting.addFirst(new Item(new Command.ForbidGrowth(), unused -> {}));
         }
         Batch batch = stamps.startBatch(margins.proposal());
         List<Item> items = new ArrayList<>();
         Batch.header(batch.stamp(), batch.earliestProposal(), out);
-        while (!queued.isEmpty() && out.size() < FULL_BATCH_BYTES) {
-            Item item = queued.remove();
+        while (!waiting.isEmpty() && out.size() < FULL_BATCH_BYTES) {
+            Item item = waiting.remove();
             items.add(item);
             if (item.command() != null) {
                 batch.commands().add(item.command());
@@ -241,9 +272,7 @@ final class Batcher {
                 context.trace().enter(validate.attempt().id(), Trace.Stage.LEADER_LOG);
             }
         }
-        dueAtMicros = queued.isEmpty() ? NEVER : context.nowMicros();
-        overtaking = false;
-        inFlight.add(new Flight(items, context.nowMicros(), out.size()));
+        inFlight.add(new Flight(items, context.nowMicros(), out.size(), overtakes));
         replica.propose(out.takeArray());
     }
 }

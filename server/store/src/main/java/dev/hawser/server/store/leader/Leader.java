@@ -188,8 +188,13 @@ public final class Leader {
     }
 
     public void onApplied(Applier.Result result) {
+        boolean inHaste = batcher.isOvertakingAnother();
         batcher.onApplied(result.votes(), () -> {
-            feeds.onApplied();
+            if (inHaste) {
+                feeds.onAppliedInHaste();
+            } else {
+                feeds.onApplied();
+            }
             copies.onFed(result.step().entries().length);
         });
         latestTimes.onApplied();
