@@ -134,7 +134,7 @@ For a trap that a test catches, the brackets say what random seeds did when they
 | 74. A late command creates a deleted share again | `DeletedShareTest` |  |
 
 A trap that seeds do not reach names a test in its patch, and `run.sh` demands that this test fails with it. So do 7, 32, 33 and 42. On `05a16a5e` the simulation still caught them, but only after 1,500 to 3,500 seeds,
-and any change to the code could put that beyond the script's 5,000. No test noticed 32 or 42 by itself, so those two stories are new.
+and any change to the code could put that beyond the script's 5,000. So we wrote stories for 32 and 42, and found that 7 and 33 had theirs already.
 
 The first failure is not always the harm that a trap is about. Of 1,500 seeds on `05a16a5e`, trap 15 failed 165 because its early check also refuses honest reads, and only seed 415 showed a cycle.
 Trap 24 first keeps a server from getting ready, and gave divergent reads at seed 9 and a lost commit at seed 118.
