@@ -16,8 +16,8 @@ interface Link {
   say(message: Writer): void;
 }
 
-/** Gateways that welcome, and answer each later packet with a pulse, for a process that holds share 1. */
-async function start(hosts = HOSTS) {
+/** Gateways that welcome, and answer each later packet with a pulse, for a process that holds share 1 and maybe more. */
+async function start(hosts = HOSTS, shares = [1]) {
   vi.useFakeTimers();
   const links: Link[] = [];
   const [frozen, refusing, lacking] = [new Set<string>(), new Set<string>(), new Set<string>()];
@@ -49,7 +49,7 @@ async function start(hosts = HOSTS) {
     const addEventListener = (type: string, listener: unknown) => void listeners.set(type, listener as never);
     return { binaryType: '', addEventListener, send, close: () => void (link.isOpen = false) };
   };
-  const held = () => ({ view: 100, shares: [1] });
+  const held = () => ({ view: 100, shares });
   const tokens = { current: '', refreshIfDue() {}, onRejected() {} } as unknown as Tokens;
   const listener = { holdings: held, heldShares: held, onMessage() {}, onSessionLost() {}, onTick() {} };
   const connection = new Connection(hosts.map(urlOf), openSocket, tokens, listener);
@@ -122,6 +122,18 @@ test('a share that no gateway reaches moves nobody', async () => {
   lacking.delete(links[1]!.host);
   await pass(1000);
   expect(present()).toBe(links[1]!.host);
+});
+
+test('another gateway hears of the healthy shares only once it has reached the one that is out of reach', async () => {
+  const { links, first, present, lacking } = await start(HOSTS, [1, 2, 3]);
+  lacking.add(first.host);
+  await pass(6000);
+
+  // A hello ends with its list of shares.
+  const [asking, preparing] = [links[1]!, links[2]!];
+  expect([...asking.packets[0]!.slice(-2)]).toEqual([1, 1]);
+  expect([...preparing.packets[0]!.slice(-4)]).toEqual([3, 1, 2, 3]);
+  expect([preparing.host, present()]).toEqual([asking.host, asking.host]);
 });
 
 test('after an outage the process is back at the gateway that has its shares', async () => {

@@ -72,9 +72,9 @@ export class Connection {
     this.#addresses = new Addresses(urls);
     this.#chooser = new RouteChooser(this.#addresses, {
       dial: (url, candidate) => this.#dialCandidate(url, candidate),
-      candidateHello: (namesShares) => this.#candidateHello(namesShares),
-      holdsNothing: () => listener.heldShares().shares.length === 0,
-      unavailableShares: () => this.#unavailable.size,
+      candidateHello: (shares) => this.#candidateHello(shares),
+      heldShares: () => listener.heldShares().shares,
+      unavailableShares: () => this.#unavailable,
       dialTicks: () => this.#dialTicks,
       send: (message) => this.send(message),
       switchTo: (url, why) => this.#switchTo(url, why),
@@ -172,7 +172,7 @@ export class Connection {
     this.#onlyAsks = this.#addresses.isInOutage && !this.#addresses.isBest(url);
     try {
       this.#session = new Session(url, this.openSocket(url), {
-        hello: () => (this.#onlyAsks ? this.#candidateHello(false) : this.#hello()),
+        hello: () => (this.#onlyAsks ? this.#candidateHello([]) : this.#hello()),
         onMessage: (message) => this.#onMessage(message),
         onBroken: (why) => this.#onBroken(why),
       });
@@ -190,10 +190,9 @@ export class Connection {
     }
   }
 
-  #candidateHello(namesShares: boolean): Uint8Array {
-    const held = this.listener.heldShares();
-    const isShortcut = namesShares && held.shares.length > 0 && held.shares.length <= MAX_NAMED_SHARES;
-    const named = isShortcut ? held : { view: 0, shares: [] };
+  #candidateHello(shares: readonly number[]): Uint8Array {
+    const isShortcut = shares.length > 0 && shares.length <= MAX_NAMED_SHARES;
+    const named = isShortcut ? { view: this.listener.heldShares().view, shares } : { view: 0, shares: [] };
     return encode({ kind: 'hello', isShortcut, cluster: this.#cluster, token: this.tokens.current, ...named });
   }
 
@@ -282,6 +281,7 @@ export class Connection {
     } else if (message.kind === 'pulse') {
       this.probes.onAnswered(message.probe);
       this.#unavailable = new Set(message.unavailable);
+      this.#chooser.onPulse(session);
     } else if (message.kind === 'frameEnd' && session.ageTicks >= SETTLED_TICKS && this.#unavailable.size === 0) {
       this.#addresses.forgetFailures();
     }

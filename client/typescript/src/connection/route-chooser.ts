@@ -27,10 +27,10 @@ type Reason = keyof typeof REASONS;
 export interface Traveller {
   /** Returns nothing if the address cannot even be dialled. */
   dial(url: string, listener: SessionListener): Session | undefined;
-  /** Returns a hello that starts no frames. If it names the shares, the gateway gets ready for them. */
-  candidateHello(namesShares: boolean): Uint8Array;
-  holdsNothing(): boolean;
-  unavailableShares(): number;
+  /** Returns a hello that starts no frames. The gateway gets ready for the shares that it names. */
+  candidateHello(shares: readonly number[]): Uint8Array;
+  heldShares(): readonly number[];
+  unavailableShares(): ReadonlySet<number>;
   /** How much longer than on a fast network it takes to be welcomed. */
   dialTicks(): number;
   send(message: ToGateway): void;
@@ -44,6 +44,8 @@ interface Search {
   ticks: number;
   probes: number;
   betterPulses: number;
+  /** Whether the candidate is told only of the shares that are out of reach. A gateway that reaches none of them declines. */
+  onlyAsks: boolean;
 }
 
 /**
@@ -97,7 +99,14 @@ export class RouteChooser {
       this.#trustsUntilTick = this.#ticks + PREPARE_TICKS;
       this.#begin('silence', others.slice(0, CANDIDATES_AT_ONCE));
     }
-    if (this.traveller.unavailableShares() > 0) return this.#onShareOutOfReach(others[0]!);
+  }
+
+  /** A pulse comes once a tick. By the next tick its news is old, and a group that has just come back would be asked about. */
+  onPulse(present: Session): void {
+    if (this.traveller.unavailableShares().size > 0) {
+      const [other] = this.addresses.allBut(present.url);
+      return other === undefined ? undefined : this.#onShareOutOfReach(other);
+    }
     this.#end('sharesOutOfReach');
     this.#ticksToHop = 0;
     if (++this.#healthyTicks >= LONGEST_HOP_TICKS) this.#hopTicks = FIRST_HOP_TICKS;
@@ -116,7 +125,9 @@ export class RouteChooser {
 
   #begin(reason: Reason, unasked: string[]): void {
     this.#end(reason);
-    const search = { reason, unasked, candidates: new Set<Session>(), ticks: 0, probes: 0, betterPulses: 0 };
+    // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
+    const onlyAsks = reason === 'sharesOutOfReach' && this.#outOfReach().length < this.traveller.heldShares().length;
+    const search = { reason, unasked, candidates: new Set<Session>(), ticks: 0, probes: 0, betterPulses: 0, onlyAsks };
     this.#searches.set(reason, search);
     this.#askNext(search);
   }
@@ -130,12 +141,21 @@ export class RouteChooser {
     const url = search.unasked.shift();
     if (url === undefined) return search.candidates.size === 0 ? this.#giveUp(search) : undefined;
     const candidate: Session | undefined = this.traveller.dial(url, {
-      hello: () => this.traveller.candidateHello(search.reason !== 'silence'),
+      hello: () => this.traveller.candidateHello(this.#namedIn(search)),
       onMessage: (message) => this.#onMessage(search, candidate!, message),
       onBroken: () => this.#drop(search, candidate!),
     });
     if (candidate) search.candidates.add(candidate);
     else this.#askNext(search);
+  }
+
+  #namedIn({ reason, onlyAsks }: Search): readonly number[] {
+    if (reason === 'silence') return [];
+    return onlyAsks ? this.#outOfReach() : this.traveller.heldShares();
+  }
+
+  #outOfReach(): number[] {
+    return this.traveller.heldShares().filter((share) => this.traveller.unavailableShares().has(share));
   }
 
   #tickSearch(search: Search): void {
@@ -158,12 +178,15 @@ export class RouteChooser {
       if (search.reason === 'silence') this.#switchTo(search, candidate);
       else this.#probe(search, candidate);
     } else if (message.kind === 'pulse' && this.#isReady(search, message.unavailable.length)) {
-      this.#switchTo(search, candidate);
+      if (!search.onlyAsks) return this.#switchTo(search, candidate);
+      search.onlyAsks = false;
+      search.unasked.unshift(candidate.url);
+      this.#drop(search, candidate);
     }
   }
 
   #isReady(search: Search, unavailable: number): boolean {
-    const atPresent = this.traveller.unavailableShares();
+    const atPresent = this.traveller.unavailableShares().size;
     if (search.reason !== 'sharesOutOfReach') return unavailable <= atPresent;
     // When a group comes back, the candidate may only be the first to say so.
     search.betterPulses = unavailable < atPresent ? search.betterPulses + 1 : 0;
@@ -182,7 +205,10 @@ export class RouteChooser {
 
   #switchTo({ reason }: Search, candidate: Session): void {
     // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
-    if (reason === 'referral' && !(this.traveller.holdsNothing() && ++this.#freeReferrals <= FREE_REFERRALS)) {
+    if (
+      reason === 'referral' &&
+      !(this.traveller.heldShares().length === 0 && ++this.#freeReferrals <= FREE_REFERRALS)
+    ) {
       this.#declinesUntilTick = this.#ticks + REFERRAL_REST_TICKS;
     }
     this.traveller.switchTo(candidate.url, REASONS[reason]);

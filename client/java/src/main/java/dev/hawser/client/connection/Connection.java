@@ -202,6 +202,14 @@ public final class Connection {
         return listener.helloAhead(cluster, tokens.current());
     }
 
+    /** Returns a hello ahead for only those shares that the present gateway cannot reach. */
+    ToGateway.Hello helloForUnavailable() {
+        ToGateway.Hello all = helloAhead();
+        List<Integer> shares =
+                all.shares().stream().filter(unavailable()::contains).toList();
+        return new ToGateway.Hello(all.version(), all.cluster(), all.token(), all.view(), shares, all.role());
+    }
+
     ToGateway.Hello emptyHello() {
         return new ToGateway.Hello(ToGateway.VERSION, cluster, tokens.current(), 0, List.of());
     }
@@ -284,6 +292,9 @@ public final class Connection {
         } else if (message instanceof ToProcess.Pulse pulse) {
             probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
+            if (chooser != null) {
+                chooser.onPulse();
+            }
             listener.onMessage(pulse);
         } else {
             listener.onMessage(message);

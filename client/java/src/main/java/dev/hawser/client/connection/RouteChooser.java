@@ -102,9 +102,10 @@ final class RouteChooser {
 
     void tick() {
         List.copyOf(searches.values()).forEach(Search::tick);
-        if (!present.isWelcomed()) {
-            return;
-        }
+    }
+
+    /** A pulse comes once a tick. By the next tick its news is old, and a group that has just come back would be asked about. */
+    void onPulse() {
         if (connection.unavailableShares() == 0) {
             end(Reason.SHARES_OUT_OF_REACH);
             ticksToHop = 0;
@@ -186,6 +187,9 @@ final class RouteChooser {
         private long probes;
         private int betterPulses;
 
+        /** Whether the candidate was told only of the shares that are out of reach. A gateway that reaches none of them declines. */
+        private boolean onlyAsks;
+
         Search(Reason reason, List<String> addresses) {
             this.reason = reason;
             unasked = new ArrayDeque<>(addresses);
@@ -203,10 +207,19 @@ final class RouteChooser {
                 candidates.add(connection.dial(address, connection.emptyHello(), tuning.deadTicks(), this));
                 silenceAlarm.cancel();
                 silenceAlarm.ringBy(loop.nowMicros() + tuning.tickMicros());
+            } else if (reason == Reason.SHARES_OUT_OF_REACH) {
+                // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
+                ToGateway.Hello hello = connection.helloForUnavailable();
+                onlyAsks = !hello.equals(connection.helloAhead());
+                dialAhead(address, hello);
             } else {
-                // A gateway that lacks the shares must copy them, which can take seconds. This hello has it start.
-                candidates.add(connection.dial(address, connection.helloAhead(), 2 * tuning.deadTicks(), this));
+                dialAhead(address, connection.helloAhead());
             }
+        }
+
+        /** A gateway that lacks the shares must copy them, which can take seconds. The hello has it start. */
+        private void dialAhead(String address, ToGateway.Hello hello) {
+            candidates.add(connection.dial(address, hello, 2 * tuning.deadTicks(), this));
         }
 
         void tick() {
@@ -235,7 +248,14 @@ final class RouteChooser {
                     probe(candidate);
                 }
             } else if (message instanceof ToProcess.Pulse pulse && isReady(pulse)) {
-                switchTo(candidate);
+                if (onlyAsks) {
+                    onlyAsks = false;
+                    candidate.close();
+                    candidates.remove(candidate);
+                    dialAhead(candidate.address(), connection.helloAhead());
+                } else {
+                    switchTo(candidate);
+                }
             }
         }
 

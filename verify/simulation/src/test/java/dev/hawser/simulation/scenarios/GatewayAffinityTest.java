@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three stores are gateways too, beside six that are nothing else. Each process opens four adjacent yards and the one berth. */
 class GatewayAffinityTest {
@@ -60,6 +62,20 @@ class GatewayAffinityTest {
         assertEachHoldsAThirdAtMost();
     }
 
+    /** Each process asks another gateway whether it reaches the group. Copies for those questions would double the feeds. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLostGroupMakesNoGatewayCopyItsNeighboursShares(int group) {
+        List<Integer> before = sharesHeld();
+
+        Runnable bringBack = story.cluster.silenceGroup(group);
+        story.passMillis(12_000);
+        bringBack.run();
+        story.passMillis(3_000);
+
+        assertThat(sharesHeld()).isEqualTo(before);
+    }
+
     @Test
     void theProcessesOfAGatewayThatDiesGoToItsNeighboursAndLaterComeBack() {
         List<Integer> before = sessions(gateways);
@@ -76,8 +92,11 @@ class GatewayAffinityTest {
     }
 
     private void assertEachHoldsAThirdAtMost() {
-        assertThat(gateways.stream().map(server -> report(server).sharesHeld()))
-                .allSatisfy(held -> assertThat(held).isLessThanOrEqualTo(YARDS / 3));
+        assertThat(sharesHeld()).allSatisfy(held -> assertThat(held).isLessThanOrEqualTo(YARDS / 3));
+    }
+
+    private List<Integer> sharesHeld() {
+        return gateways.stream().map(server -> report(server).sharesHeld()).toList();
     }
 
     private static List<String> shares(int firstYard, int yards) {

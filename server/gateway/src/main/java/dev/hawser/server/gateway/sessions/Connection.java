@@ -28,6 +28,8 @@ final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
+    private static final Problem OUT_OF_REACH =
+            new Problem(Code.TRY_ELSEWHERE, "the gateway can reach none of those shares");
 
     private final long number;
     private final String address;
@@ -149,6 +151,9 @@ final class Connection implements Link.Listener {
         Problem problem = hello.operator() && !identity.isAdmin()
                 ? new Problem(Code.FORBIDDEN, "an operator's session takes the admin right on every share")
                 : Rights.lacking(identity, Right.READ, Rights.names(shares));
+        if (problem == null && isUseless(hello, shares)) {
+            problem = OUT_OF_REACH;
+        }
         if (problem != null || !services.reception().tryEnterAs(identity)) {
             dismiss(problem != null ? problem : Reception.FULL_FOR_IDENTITY);
             return;
@@ -164,6 +169,13 @@ final class Connection implements Link.Listener {
                 catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
         session = new Session(services, outlet, address, identity, hello, shares, this::dismiss);
         session.frames().tellOfDeleted(hello.shares(), shares);
+    }
+
+    /** While a group is down, all its processes ask other gateways for its shares. Those would be copied for nobody when it returns. */
+    private boolean isUseless(Hello hello, List<ShareEntry> shares) {
+        return hello.role() == Hello.Role.SHORTCUT
+                && !shares.isEmpty()
+                && shares.stream().allMatch(share -> services.routes().isUnreachable(share.group()));
     }
 
     private <T> Answer<T> whileOpen(Consumer<T> nextStep) {
