@@ -1,38 +1,47 @@
 package dev.hawser.bench.check;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** What can be judged only once all parts of a run are put together. Any thread may use it. */
 public final class Evidence {
     private final Map<Integer, Set<Long>> digestsByShare = new TreeMap<>();
-    private long appliedAmount;
-    private @Nullable Long tallyGrowth;
+    private final Map<Integer, Long> appliedByShare = new TreeMap<>();
+    private final Map<Integer, Long> growthByShare = new TreeMap<>();
+    private final Set<Integer> unaccountableShares = new TreeSet<>();
 
     /** Notes what one process's copy of a share held once all writing had ended. */
     public synchronized void onFinalCopy(int share, long digest) {
         digestsByShare.computeIfAbsent(share, unused -> new TreeSet<>()).add(digest);
     }
 
-    /** Notes a job that was confirmed, or that was unknown and resolved as committed. */
-    public synchronized void onApplied(long amount) {
-        appliedAmount += amount;
+    /** Notes what a job added to a share, if it was confirmed, or was unknown and resolved as committed. */
+    public synchronized void onApplied(int share, long amount) {
+        appliedByShare.merge(share, amount, Long::sum);
     }
 
-    /** Notes by how much the sum of all tallies grew over the run. */
-    public synchronized void onAudited(long growth) {
-        tallyGrowth = growth;
+    /** Notes the sums of each share's tallies before the run and after it. Shares that were just loaded need no sum before. */
+    public synchronized void onAudited(Map<Integer, Long> before, Map<Integer, Long> after) {
+        after.forEach((share, tally) -> growthByShare.put(share, tally - before.getOrDefault(share, 0L)));
+    }
+
+    /** Notes that a process which could write these shares was lost with its record, so their tallies prove nothing. */
+    public synchronized void onWriterLost(Collection<Integer> shares) {
+        unaccountableShares.addAll(shares);
+    }
+
+    public synchronized int unaccountableShares() {
+        return unaccountableShares.size();
     }
 
     public synchronized void add(Evidence other) {
         other.digestsByShare.forEach((share, digests) -> digests.forEach(digest -> onFinalCopy(share, digest)));
-        appliedAmount += other.appliedAmount;
-        if (other.tallyGrowth != null) {
-            tallyGrowth = other.tallyGrowth;
-        }
+        other.appliedByShare.forEach(this::onApplied);
+        growthByShare.putAll(other.growthByShare);
+        unaccountableShares.addAll(other.unaccountableShares);
     }
 
     public synchronized void judge(Violations violations) {
@@ -41,12 +50,16 @@ public final class Evidence {
                 violations.report("the copies of share " + share + " ended in " + digests.size() + " different states");
             }
         });
-        if (tallyGrowth == null) {
+        if (growthByShare.isEmpty()) {
             violations.report("the data was not audited at the end");
-        } else if (tallyGrowth != appliedAmount) {
-            violations.report(
-                    (tallyGrowth < appliedAmount ? "a confirmed commit is missing" : "a commit is unaccounted for")
-                            + ": the commits added " + appliedAmount + ", and the data grew by " + tallyGrowth);
         }
+        growthByShare.forEach((share, growth) -> {
+            long applied = appliedByShare.getOrDefault(share, 0L);
+            if (growth != applied && !unaccountableShares.contains(share)) {
+                // A move takes a tally out of a share, so the sign of the difference does not say which it was.
+                violations.report("a confirmed commit is missing, or another is unaccounted for: the commits added "
+                        + applied + " to share " + share + ", and it grew by " + growth);
+            }
+        });
     }
 }

@@ -248,7 +248,7 @@ final class Sender {
 
         private void settle(boolean applied) {
             if (applied) {
-                measurements.evidence.onApplied(job.amount());
+                job.growth().accept(measurements.evidence::onApplied);
             }
             long waitedUntilNanos = applied ? lastAttemptNanos : outcomeNanos;
             if (workload.wantsHotObject(job) && timetable.measures(waitedUntilNanos)) {

@@ -13,8 +13,9 @@ import dev.hawser.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -67,22 +68,22 @@ public final class Dataset {
         return true;
     }
 
-    /** Checks fresh copies of all shares while nobody writes, and returns the sum of their tallies. */
-    long audit(Measurements findings) {
+    /** Checks fresh copies of all shares while nobody writes, and returns the sum of each one's tallies. */
+    Map<Integer, Long> audit(Measurements findings) {
         var census = new Census();
-        var tally = new AtomicLong();
+        Map<Integer, Long> tallies = new ConcurrentHashMap<>();
         inBatches((numbers, shares) -> {
             Snapshot view = hawser.snapshot();
             for (int i = 0; i < shares.size(); i++) {
                 Contents contents = Contents.read(numbers.get(i), Holdings.of(shares.get(i)), view);
                 census.add(contents);
-                tally.addAndGet(contents.tally());
+                tallies.put(numbers.get(i), contents.tally());
                 findings.evidence.onFinalCopy(numbers.get(i), contents.digest());
             }
         });
         census.fault(names.size(), workload.containers())
                 .ifPresent(fault -> findings.violations.report("in the audit of all shares, " + fault));
-        return tally.get();
+        return tallies;
     }
 
     /** Neighbours tend to be in one group, so a batch takes shares that lie far apart, and all groups work at once. */

@@ -17,6 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,7 @@ public final class Part {
         if (!balancing && isFirst()) {
             hawser.admin("stop-balancing", "{}");
         }
-        long tallyBefore = isFirst() ? prepare(dataset) : 0;
+        Map<Integer, Long> talliesBefore = isFirst() ? prepare(dataset) : Map.of();
         meet.accept(Stage.LOADED);
 
         Plan.Fault fault = plan.fault();
@@ -160,7 +161,7 @@ public final class Part {
             }
         }
         if (isFirst()) {
-            measurements.evidence.onAudited(dataset.audit(measurements) - tallyBefore);
+            measurements.evidence.onAudited(talliesBefore, dataset.audit(measurements));
         }
         meet.accept(Stage.FINISHED);
     }
@@ -182,8 +183,8 @@ public final class Part {
         return new Floor(route, plan.parts(), measurements);
     }
 
-    /** Returns the sum of the tallies before the run. */
-    private long prepare(Dataset dataset) {
+    /** Returns the sum of each share's tallies before the run. */
+    private Map<Integer, Long> prepare(Dataset dataset) {
         Workload workload = plan.workload();
         audience.onNews(String.format(
                 Locale.ROOT,
@@ -191,13 +192,13 @@ public final class Part {
                 workload.containers(),
                 workload.shares().size()));
         if (dataset.loadIfMissing()) {
-            return 0;
+            return Map.of();
         }
         audience.onNews("The data is there from an earlier run, and is audited instead");
         var earlier = new Measurements();
-        long tally = dataset.audit(earlier);
+        Map<Integer, Long> tallies = dataset.audit(earlier);
         measurements.violations.add(earlier.violations);
-        return tally;
+        return tallies;
     }
 
     private void reportSeconds(Timetable timetable, Drivers drivers) {

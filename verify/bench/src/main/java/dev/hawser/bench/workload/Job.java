@@ -8,19 +8,25 @@ import java.util.random.RandomGenerator;
 /**
  * One transaction to run.
  *
- * <p>Objects carry a <i>tally</i>, to which each job adds a random amount. At the end, the tallies must have grown by
- * the amounts of exactly the jobs that were applied. A lost commit and a phantom one cannot cancel out, as they could
- * if each counted 1.
+ * <p>Objects carry a <i>tally</i>, to which each job adds a random amount. At the end, each share's tallies must have
+ * grown by what exactly the jobs that were applied gave it. A lost commit and a phantom one cannot cancel out, as they
+ * could if each counted 1.
  *
  * @param kind the transaction class under which it is reported
  * @param shares those that it is known to write. Its visibility is timed on the watchers of the first.
- * @param amount what it adds to the sum of all tallies
+ * @param growth tells what the last run of the body added to each share, which is the only run that can have committed
  */
-public record Job(String kind, List<Integer> shares, long amount, Consumer<Transaction> body) {
+public record Job(String kind, List<Integer> shares, Consumer<Tallies> growth, Consumer<Transaction> body) {
     private static final int MAX_AMOUNT = 1 << 20;
 
+    /** Takes what a job has added to the sum of a share's tallies. */
+    @FunctionalInterface
+    public interface Tallies {
+        void add(int share, long amount);
+    }
+
     public Job(String kind, int share, long amount, Consumer<Transaction> body) {
-        this(kind, List.of(share), amount, body);
+        this(kind, List.of(share), tallies -> tallies.add(share, amount), body);
     }
 
     public int share() {

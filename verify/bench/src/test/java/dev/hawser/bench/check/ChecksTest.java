@@ -64,13 +64,32 @@ class ChecksTest {
     @Test
     void aLostCommitIsCaught() {
         judgeTallies(100 + 30, 100);
-        assertThat(violations.examples()).singleElement().asString().startsWith("a confirmed commit is missing");
+        assertThat(violations.examples())
+                .singleElement()
+                .asString()
+                .endsWith("added 130 to share 0, and it grew by 100");
     }
 
     @Test
     void anAbortedCommitThatWasAppliedIsCaught() {
         judgeTallies(100, 100 + 30);
-        assertThat(violations.examples()).singleElement().asString().startsWith("a commit is unaccounted for");
+        assertThat(violations.examples())
+                .singleElement()
+                .asString()
+                .endsWith("added 100 to share 0, and it grew by 130");
+    }
+
+    @Test
+    void aLostWriterExcusesOnlyTheSharesThatItCouldWrite() {
+        var evidence = new Evidence();
+        evidence.onApplied(0, 100);
+        evidence.onApplied(1, 100);
+        evidence.onWriterLost(List.of(0));
+        evidence.onAudited(Map.of(), Map.of(0, 130L, 1, 70L));
+
+        evidence.judge(violations);
+
+        assertThat(violations.examples()).singleElement().asString().contains("to share 1,");
     }
 
     @Test
@@ -82,7 +101,7 @@ class ChecksTest {
         var stale = new Contents(0, Map.of(7, changed), copy.slots(), List.of(), 0);
 
         var evidence = new Evidence();
-        evidence.onAudited(0);
+        evidence.onAudited(Map.of(), Map.of(0, 0L));
         evidence.onFinalCopy(0, copy.digest());
         evidence.onFinalCopy(0, holding(0, 7).digest());
         evidence.judge(violations);
@@ -95,8 +114,8 @@ class ChecksTest {
 
     private void judgeTallies(long applied, long growth) {
         var evidence = new Evidence();
-        evidence.onApplied(applied);
-        evidence.onAudited(growth);
+        evidence.onApplied(0, applied);
+        evidence.onAudited(Map.of(0, 7L), Map.of(0, 7 + growth));
         evidence.judge(violations);
     }
 

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -145,9 +146,9 @@ class ReportTest {
         IntStream.range(0, commits).forEach(commit -> bucket.confirm.recordNanos(2_000_000));
         IntStream.range(0, unfinished).forEach(failure -> bucket.confirm.recordNever());
         measurements.commitsByProcess.put(index, (long) commits);
-        measurements.evidence.onApplied(5);
+        measurements.evidence.onApplied(0, 5);
         if (index == 0) {
-            measurements.evidence.onAudited(10);
+            measurements.evidence.onAudited(Map.of(), Map.of(0, 10L));
         }
         return new PartResult(new Plan("test", kind, 1, 2, 1, 0, 10, null, 2), index, 1, measurements);
     }

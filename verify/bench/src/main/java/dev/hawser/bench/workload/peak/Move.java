@@ -5,8 +5,10 @@ import dev.hawser.Transaction;
 import dev.hawser.bench.workload.Container;
 import dev.hawser.bench.workload.Hints;
 import dev.hawser.bench.workload.Holdings;
+import dev.hawser.bench.workload.Job;
 import dev.hawser.bench.workload.SimulatedProcess;
 import dev.hawser.bench.workload.Slot;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,8 @@ final class Move {
     private final Side one;
     private final Side other;
     private @Nullable Route route;
+    private long carriedTally;
+    private long addedAmount;
 
     Move(Port port, SimulatedProcess process, RandomGenerator random, int oneShare, int otherShare) {
         this.process = process;
@@ -40,6 +44,13 @@ final class Move {
         while (route == null || !follow(route, tx, amount)) {
             route = draw();
         }
+    }
+
+    /** Tells what the last run did to the shares' tallies. A container takes its own along. */
+    void addTo(Job.Tallies tallies) {
+        Route taken = Objects.requireNonNull(route);
+        tallies.add(taken.from.share, -carriedTally);
+        tallies.add(taken.to.share, carriedTally + addedAmount);
     }
 
     private @Nullable Route draw() {
@@ -58,7 +69,7 @@ final class Move {
         return random.nextDouble() < drawn.to.area.odds() / drawn.from.area.odds() ? drawn : null;
     }
 
-    private static boolean follow(Route route, Transaction tx, long amount) {
+    private boolean follow(Route route, Transaction tx, long amount) {
         Holdings from = route.from.holdings;
         Holdings to = route.to.holdings;
         Slot source = from.slots().require(tx, route.fromSlot);
@@ -77,6 +88,8 @@ final class Move {
             from.containers().delete(tx, number);
         }
         to.containers().put(tx, number, container.movedTo(Slot.place(route.to.share, route.toSlot), amount));
+        carriedTally = container.tally();
+        addedAmount = amount;
         return true;
     }
 }

@@ -12,6 +12,7 @@ import dev.hawser.bench.workload.SimulatedProcess;
 import dev.hawser.bench.workload.Slot;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Makes one process's transactions, a method for each class. */
@@ -49,7 +50,7 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
         int[] yards = window.pick(random, 2);
         var move = new Move(port, process, random, yards[0], yards[1]);
         long amount = Job.randomAmount(random);
-        return new Job("crossMove", List.of(yards[0], yards[1]), amount, tx -> move.run(tx, amount));
+        return new Job("crossMove", List.of(yards[0], yards[1]), move::addTo, tx -> move.run(tx, amount));
     }
 
     Job fiveShares(RandomGenerator random) {
@@ -59,7 +60,12 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
         SharedMap<Integer, Note> entries = process.holdings(berth).entries();
         int entry = random.nextInt(Port.ENTRIES);
         long amount = Job.randomAmount(random);
-        return new Job("fiveShares", List.of(yards[0], yards[1], yards[2], yards[3], berth), 3 * amount, tx -> {
+        Consumer<Job.Tallies> growth = tallies -> {
+            first.addTo(tallies);
+            second.addTo(tallies);
+            tallies.add(berth, amount);
+        };
+        return new Job("fiveShares", List.of(yards[0], yards[1], yards[2], yards[3], berth), growth, tx -> {
             first.run(tx, amount);
             second.run(tx, amount);
             entries.put(tx, entry, entries.require(tx, entry).rewritten(amount));
@@ -77,7 +83,11 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
         var move = new Move(port, process, random, yard, berth);
         int entry = random.nextInt(Port.ENTRIES);
         long amount = Job.randomAmount(random);
-        return new Job("hotMove", List.of(berth, yard), 2 * amount, tx -> {
+        Consumer<Job.Tallies> growth = tallies -> {
+            move.addTo(tallies);
+            tallies.add(berth, amount);
+        };
+        return new Job("hotMove", List.of(berth, yard), growth, tx -> {
             editAmongNeighbours(tx, entry, amount);
             move.run(tx, amount);
         });
