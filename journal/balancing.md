@@ -22,7 +22,7 @@ We tried the planner on a model (`ModelCluster`) with the real meter and directo
 **One sum.** A transfer of shares must lower the groups' squared distances from their level, plus a quarter of the work across groups. On paper, the plain sum of squared loads was worse: one more cut in the ring costs 4% of a group,
 and would have outweighed a gap of 40% between two groups.
 
-**Room for a hot share** is no rule of its own. The hot groups count as carrying a quarter of the cluster's work more. From five groups on that empties them, and with fewer the others never get over a quarter more than their part.
+**Room for a hot share** is no rule of its own. The hot groups count as carrying a quarter of the cluster's work more. From five groups on that empties them, and with fewer the others never get over a quarter more than their part. Separate machines showed that this needs a second limit, which is below.
 There is one special step: a hot share goes to a group that is under half as busy as its company. When the heat passes to the next berth, that takes one move in place of 130.
 
 **Numbers come before load** for replicas and leaders, which only trade places. Weighing them by load alone would be undone by each new leader of the directory that has not heard the load yet. It would also put two leaders on one thread.
@@ -35,7 +35,23 @@ There is one special step: a hot share goes to a group that is under half as bus
 The first version never came to rest where shares have no neighbours. It picked shares for their ties, and then took those same ties for evidence. With uniform pairs it took 39 steps in half an hour, and gained nothing.
 Now a saving across groups counts only if the shares commit mostly with the receiver, by four standard errors. Samples are also at least 16 operations apart on average, as several from one attempt had passed for independent ones.
 
+## What separate machines changed
+
+The first default emptied the hot group of full `peak` whatever the other leaders had to spare, and **that made it worse**. Their threads went from about 50% busy to between 59 and 75%, where each collection stalled them for a second or two.
+The ordinary classes' p99 was 880 ms. The hot leader's thread was still 58% busy, so our guess that it suffered mostly from its company was wrong too. The planner also went on moving berths for small savings a minute later.
+In another run it moved shares while the data was being loaded. So:
+
+- Leaders report how busy their threads are, and a hot group is emptied only while the others would stay under 40%. It is never sent shares either, so a noisy reading cannot make shares go to and fro. Full `peak` on six groups is left alone.
+- A transfer that only saves work across groups must save 5% of a group's work.
+- Nothing moves until the load has been steady for 45 s, in sum and share by share. Without that, the rising load of a warm-up makes leaders seem to have time to spare.
+
+We do not add a group for a hot share. Twelve groups on six stores nearly doubled the time of a bare exchange of packets.
+
+The simulation's eager balancing found one fault, in moving. After an outage a source could put its next seal off for far too long, because the rest was a multiple of its last round.
+
 ## In the model
+
+These figures are from before those three changes, and so are those of the three local runs below.
 
 Six stores and six groups unless noted. Loads are multiples of the mean. The model takes one step in 3 s, and a move takes no time.
 
@@ -66,11 +82,11 @@ The hot share's store does less than the others on purpose: 0.67 of the mean in 
 In run 2 nearly all failures were refusals for overload, in the minute after the stores started. Other programs took nearly all of the machine's memory just then, and the stores got half their usual CPU time. We think that this was the cause, but one
 run cannot separate it from the growth. Runs 1 and 2 also showed needless moves, which are mended: new servers took one group's replicas all at once, and stores traded a replica just before new groups made that pointless.
 
-At this scale most of a store's CPU time goes on batches whatever their size, so evenness is easy. The test at full size needs separate machines.
+At this scale most of a store's CPU time goes on batches whatever their size, so evenness is easy. [Growth](../docs/performance/growth.md) has the run on separate machines.
 
 ## Left open
 
 - A replica keeps the thread on which it started. After some have moved away, two may share a thread while another is idle.
 - New shares are dealt out by count, so an emptied hot group attracts them. They leave again once they are busy.
-- The others' quarter more is relative. The planner does not know how much a thread can bear.
+- A hot share costs its leader far more than its operations suggest.
 - A load that swings between groups over minutes is followed, swing by swing.
