@@ -2,8 +2,6 @@ package dev.hawser.server.peers;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.objects.LogEntry;
 import java.util.Collections;
 import java.util.List;
 
@@ -17,27 +15,6 @@ import java.util.List;
 public record FeedFilter(long number, List<Integer> shares) {
     public boolean passes(int share) {
         return shares.isEmpty() || Collections.binarySearch(shares, share) >= 0;
-    }
-
-    /** Returns those of a feed's entries that pass. If all do, they are not copied. */
-    public Slice applyTo(byte[] entries) {
-        if (shares.isEmpty()) {
-            return Slice.of(entries);
-        }
-        var passed = new ByteWriter(0);
-        int runStart = 0;
-        for (var in = new ByteReader(entries); in.hasMore(); ) {
-            int start = in.position();
-            int share = in.readInt();
-            LogEntry.read(in);
-            if (!passes(share)) {
-                passed.writeRaw(entries, runStart, start - runStart);
-                runStart = in.position();
-            }
-        }
-        return runStart == 0
-                ? Slice.of(entries)
-                : passed.writeRaw(entries, runStart, entries.length - runStart).toSlice();
     }
 
     void write(ByteWriter out) {

@@ -11,6 +11,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.ToGroup;
@@ -195,7 +196,7 @@ final class ScriptedLeader {
                                     sentIndex + 1,
                                     filter.number(),
                                     next.closed,
-                                    filter.applyTo(next.entries),
+                                    new FeedEntries(next.entries).passing(filter),
                                     next.seals)
                             : new ToHub.FeedStart(group, index, closed));
             sentIndex = next != null ? sentIndex + 1 : index;

@@ -2,6 +2,7 @@ package dev.hawser.server.store.feed;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.store.log.FeedStep;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class FeedTail {
             if (step == null) {
                 return null;
             }
-            Slice ofStep = filter.applyTo(step.entries());
+            Slice ofStep = new FeedEntries(step.entries()).passing(filter);
             if (entries.size() + ofStep.length() > AGELESS_BYTES) {
                 return null;
             }

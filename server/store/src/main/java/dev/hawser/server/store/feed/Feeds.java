@@ -1,6 +1,7 @@
 package dev.hawser.server.store.feed;
 
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
@@ -8,8 +9,11 @@ import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.FeedStep;
 import dev.hawser.server.store.safety.GroupState;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -46,12 +50,11 @@ public final class Feeds {
         }
         follower.acknowledge(follow.index());
         follower.heardAtMicros = context.nowMicros();
-        send(follower, pledge.get());
+        send(List.of(follower));
     }
 
     public void onApplied() {
-        ClosedTimes pledged = pledge.get();
-        followers.values().forEach(follower -> send(follower, pledged));
+        send(followers.values());
     }
 
     /**
@@ -61,7 +64,7 @@ public final class Feeds {
     public void onAppliedInHaste() {
         Follower own = followers.get(context.courier().self());
         if (own != null) {
-            send(own, pledge.get());
+            send(List.of(own));
         }
     }
 
@@ -72,20 +75,28 @@ public final class Feeds {
                         > context.paths().silence().unreachableMicros());
     }
 
-    private void send(Follower follower, ClosedTimes pledged) {
+    private void send(Collection<Follower> receivers) {
+        ClosedTimes pledged = pledge.get();
+        Map<Long, FeedEntries> parsedByIndex = new HashMap<>();
+        receivers.forEach(follower -> send(follower, pledged, parsedByIndex));
+    }
+
+    private void send(Follower follower, ClosedTimes pledged, Map<Long, FeedEntries> parsedByIndex) {
         while (follower.sentIndex < state.index()) {
             FeedStep step = follower.sentIndex == 0 ? null : tail.after(follower.sentIndex);
             if (step == null) {
                 context.sendToHub(follower.server, new ToHub.FeedStart(context.group(), state.index(), state.closed()));
                 follower.acknowledge(state.index());
             } else if (follower.unacknowledgedBytes < WINDOW_BYTES) {
+                FeedEntries entries =
+                        parsedByIndex.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()));
                 var feed = new ToHub.Feed(
                         context.group(),
                         step.previousIndex(),
                         step.index(),
                         follower.filter.number(),
                         step.index() == state.index() ? pledged : step.closed(),
-                        follower.filter.applyTo(step.entries()),
+                        entries.passing(follower.filter),
                         step.seals());
                 context.sendToHub(follower.server, feed);
                 follower.onSent(step.index(), feed.entries().length() + FeedTail.STEP_OVERHEAD_BYTES);

@@ -9,12 +9,13 @@ import dev.hawser.kernel.objects.TxId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FeedFilterTest {
+class FeedEntriesTest {
     private final FeedFilter filter = new FeedFilter(1, List.of(2, 4));
 
     @Test
-    void onlyTheEntriesOfItsSharesPassAndInTheirOrder() {
+    void onlyTheEntriesOfAFiltersSharesPassAndInTheirOrder() {
         assertThat(passed(1, 2, 4, 3, 5, 2)).isEqualTo(entriesOf(2, 4, 2));
+        assertThat(passed(1, 1, 2, 2, 2, 1, 4, 4)).isEqualTo(entriesOf(2, 2, 2, 4, 4));
         assertThat(passed(4, 1)).isEqualTo(entriesOf(4));
         assertThat(passed(1, 3)).isEmpty();
     }
@@ -23,11 +24,11 @@ class FeedFilterTest {
     void aFeedThatPassesWholeIsNotCopied() {
         byte[] entries = entriesOf(4, 2);
 
-        assertThat(filter.applyTo(entries).array()).isSameAs(entries);
+        assertThat(new FeedEntries(entries).passing(filter).array()).isSameAs(entries);
     }
 
     private byte[] passed(int... shares) {
-        Slice passed = filter.applyTo(entriesOf(shares));
+        Slice passed = new FeedEntries(entriesOf(shares)).passing(filter);
         return new ByteWriter()
                 .writeRaw(passed.array(), passed.offset(), passed.length())
                 .toArray();
