@@ -74,13 +74,16 @@ public final class SlowLeaders {
         }
     }
 
+    /** Compares it with the median by counting, since every server does this for each announcement of every group. */
     private boolean isSlowerThanOthers(int server, ToServer.Leading leading) {
-        long[] others = byGroup.values().stream()
-                .filter(other -> other.server != server
-                        && FACTOR * other.leading.loggedBytes() + IDLE_BYTES >= leading.loggedBytes())
-                .mapToLong(other -> other.leading.roundMicros())
-                .sorted()
-                .toArray();
-        return others.length >= 2 && leading.roundMicros() > FACTOR * others[others.length / 2] + NOTICEABLE_MICROS;
+        int comparable = 0;
+        int muchFaster = 0;
+        for (Pace other : byGroup.values()) {
+            if (other.server != server && FACTOR * other.leading.loggedBytes() + IDLE_BYTES >= leading.loggedBytes()) {
+                comparable++;
+                muchFaster += leading.roundMicros() > FACTOR * other.leading.roundMicros() + NOTICEABLE_MICROS ? 1 : 0;
+            }
+        }
+        return comparable >= 2 && muchFaster > comparable / 2;
     }
 }
