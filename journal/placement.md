@@ -19,7 +19,7 @@ never move, so each must be placed when it is created, without knowing how many 
 - **A slack of 1.2 times the root of the mean**, and at most a quarter of it. That is about what the fullest of six groups would exceed
   the mean by if names were hashed. A call that creates many shares may also fill each group to its part of the new total. This is `ShareAssigner`.
 
-The first 32 shares, or four for each group, are dealt out in turn as before. Among so few, one share can be much of the load. It also means that the
+The first 32 shares are dealt out in turn as before. Among so few, one share can be much of the load. It also means that the
 simulation (about one share for each group), the torture (12) and the audit (6) have exactly the placement that they had.
 
 Runs of names with one group, for 400 shares in 6 groups. Dealing in turn gives 400.

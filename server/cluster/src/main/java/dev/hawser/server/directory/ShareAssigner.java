@@ -19,11 +19,10 @@ import java.util.function.ToLongFunction;
 final class ShareAssigner {
     /**
      * So many shares are dealt out in turn whatever the placement. While they are all there is, each may be a large part of
-     * the load, and later the oldest are often still the busiest.
+     * the load, and later the oldest are often still the busiest. It does not grow with the groups, because a gateway that holds
+     * these shares follows a group for each.
      */
     private static final int FIRST_SHARES = 32;
-
-    private static final int FIRST_PER_GROUP = 4;
 
     /** A group may exceed the mean by this many times its square root, which is what the fullest would by chance. */
     private static final double SLACK_ROOTS = 1.2;
@@ -51,7 +50,7 @@ final class ShareAssigner {
     /** Returns entries for the new names, by id. */
     List<ShareEntry> deal(List<String> names, SharePlacement placement) {
         int total = existing.count() + names.size();
-        int first = placement == SharePlacement.SPREAD ? total : Math.max(FIRST_SHARES, FIRST_PER_GROUP * groupCount);
+        int first = placement == SharePlacement.SPREAD ? total : FIRST_SHARES;
         int inTurn = Math.min(names.size(), Math.max(0, first - existing.count()));
         for (String name : names.subList(0, inTurn)) {
             add(name, emptiest());
