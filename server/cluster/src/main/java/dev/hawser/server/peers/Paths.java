@@ -93,6 +93,17 @@ public final class Paths implements Mesh {
             }
         }
 
+        /** Counts the group as having answered if its leader is still announcing itself, and tells whether it is. */
+        public boolean presumeAnswer() {
+            Leader known = leader;
+            boolean announces =
+                    known != null && monotonicMicros.getAsLong() - known.heardAtMicros() <= silence.suspectMicros();
+            if (announces) {
+                onAnswer();
+            }
+            return announces;
+        }
+
         /** Tells whether a message to the group would probably go unanswered just now. */
         public boolean seemsLeaderless() {
             Leader known = leader;

@@ -26,6 +26,7 @@ import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ final class Scene implements Mesh {
     final Map<String, Identity> identities = new HashMap<>(Map.of("", Identity.UNRESTRICTED));
     final ScriptedLeader first = new ScriptedLeader(this, 1);
     final ScriptedLeader second = new ScriptedLeader(this, 2);
+    final List<ScriptedLeader> leaders = new ArrayList<>(List.of(first, second));
     final Gateway gateway;
 
     /** Gives the delay of each copy of a message between servers that arrives. */
@@ -75,6 +77,11 @@ final class Scene implements Mesh {
         } else {
             answer.accept(identity);
         }
+    }
+
+    ScriptedLeader addGroup() {
+        leaders.add(new ScriptedLeader(this, ++catalog.groupCount));
+        return leaders.get(leaders.size() - 1);
     }
 
     /** Lets all happen that takes no time, and so needs no timer. */
@@ -165,7 +172,7 @@ final class Scene implements Mesh {
         in.readLong();
         while (in.hasMore()) {
             ToGroup message = ToGroup.read(in);
-            carry(message, () -> (to.number() == 1 ? first : second).receive(message));
+            carry(message, () -> leaders.get(to.number() - 1).receive(message));
         }
     }
 

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedCatalog implements Catalog {
     static final long CLUSTER = 42;
 
-    private final int groupCount;
     private final List<ShareEntry> shares = new ArrayList<>();
+
+    int groupCount;
 
     /** How many groups a fence finds, which can be more than this server's copy has. */
     int groupsAtFence;

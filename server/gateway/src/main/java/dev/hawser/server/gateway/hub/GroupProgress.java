@@ -26,6 +26,7 @@ public final class GroupProgress {
     private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
+    private long highestAskedRound;
     private long highestHeardRound;
     private long fedAtMicros;
     private int fullFeedsInARow;
@@ -82,6 +83,15 @@ public final class GroupProgress {
 
     void setFeedStalled(boolean stalled) {
         feedStalled = stalled;
+    }
+
+    void askedIn(long round) {
+        highestAskedRound = round;
+    }
+
+    /** Tells whether the group has answered its last question, so that any silence since is only because nobody has asked. */
+    boolean hasAnswered() {
+        return highestHeardRound >= highestAskedRound;
     }
 
     /** Notes an answer to a round, and tells whether it is news. One that later answers have overtaken may be seconds old. */

@@ -20,7 +20,9 @@ import dev.hawser.server.peers.ToHub.Pledge;
 import dev.hawser.server.peers.ToHub.Reached;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,10 +35,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks the leaders for their latest time in numbered <em>rounds</em>. A lane that notes {@link #round} when
  * something arrives knows that every higher round began afterwards. The answers also show which groups can be reached.
+ *
+ * <p>Groups that no session uses take turns to be asked, one in each tick, so that the questions do not grow with the cluster. Between
+ * its turns such a group is presumed to be within reach, for as long as its leader announces itself and other groups answer.
  */
 public final class Hub {
 
-    /** Each question costs a group a batch, so those that no session uses are asked less often. */
+    /** Each question costs a group a batch, so one that no session uses is asked at most once in so many ticks. */
     private static final int UNUSED_GROUP_TICKS = 3;
 
     private final GatewaySettings settings;
@@ -54,6 +59,7 @@ public final class Hub {
     private final AtomicLong deletionCount = new AtomicLong();
     private long firstRound;
     private long ticks;
+    private boolean heardSinceTick;
     private volatile long loggedTime;
     private volatile long baseBytes;
     private volatile boolean inTouch;
@@ -197,6 +203,7 @@ public final class Hub {
 
     private void heardFrom(int group, long answeredRound) {
         if (progress(group).heardIn(answeredRound)) {
+            heardSinceTick = true;
             inTouch = loggedTime != 0;
         }
     }
@@ -213,6 +220,7 @@ public final class Hub {
         for (int number = 1; number <= catalog.groupCount(); number++) {
             group(number);
         }
+        Set<Integer> presumed = presumeUnusedGroupsAnswer();
         if (paths.tickGroupsAndIsCutOff(groups.keySet())) {
             inTouch = false;
         }
@@ -222,7 +230,9 @@ public final class Hub {
             if (group.progress().isFeedStalled()) {
                 giveUpMovedShares(group);
             }
-            if (group.isInUse() || !inTouch || ticks % UNUSED_GROUP_TICKS == 0) {
+            int number = group.progress().group();
+            int periodTicks = Math.max(UNUSED_GROUP_TICKS, presumed.contains(number) ? groups.size() : 0);
+            if (group.isInUse() || !inTouch || (ticks + number) % periodTicks == 0) {
                 askLatest(group);
             }
         }
@@ -233,6 +243,21 @@ public final class Hub {
                 .sum();
     }
 
+    /** Returns the groups that may wait for their turn. There are none after a tick without answers, as this server may be cut off. */
+    private Set<Integer> presumeUnusedGroupsAnswer() {
+        Set<Integer> presumed = new TreeSet<>();
+        groups.forEach((number, group) -> {
+            if (heardSinceTick
+                    && !group.isInUse()
+                    && group.progress().hasAnswered()
+                    && paths.group(number).presumeAnswer()) {
+                presumed.add(number);
+            }
+        });
+        heardSinceTick = false;
+        return presumed;
+    }
+
     private long countSwollenTails() {
         return groups.values().stream()
                 .flatMap(group -> group.shares().stream())
@@ -241,7 +266,9 @@ public final class Hub {
     }
 
     private void askLatest(FollowedGroup group) {
-        paths.sendToLeader(courier, group.progress().group(), new AskLatest(round.incrementAndGet()));
+        long begun = round.incrementAndGet();
+        group.progress().askedIn(begun);
+        paths.sendToLeader(courier, group.progress().group(), new AskLatest(begun));
     }
 
     /** A group that cannot be heard cannot tell of its seals, but the directory knows of the moves and deletions that have ended. */
