@@ -95,11 +95,11 @@ public record Plan(
     }
 
     /**
-     * Returns the name under which a job counts in the timeline. With a fault, each class that works on the hot share has its own,
-     * since a hot key can be behind for reasons of its own and would hide how the rest has recovered.
+     * Returns the name under which a job counts in the timeline. Each class that works on the hot share has its own,
+     * since a hot key can be behind for reasons of its own and would hide how the rest fares.
      */
     public Function<Job, String> traffic() {
-        OptionalInt hotShare = fault == null ? OptionalInt.empty() : workload().hotShare();
+        OptionalInt hotShare = workload().hotShare();
         return job -> hotShare.isPresent() && job.share() == hotShare.getAsInt() ? job.kind() : "ordinary";
     }
 

@@ -8,12 +8,14 @@ import dev.hawser.bench.check.Census;
 import dev.hawser.bench.check.Contents;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Access;
+import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Holdings;
 import dev.hawser.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -25,6 +27,9 @@ public final class Dataset {
 
     /** A larger port has more groups to keep busy. */
     private static final int MAX_BATCHES = 50;
+
+    /** More would only queue their large commits at the same leaders. */
+    private static final int MAX_LOADERS = 5;
 
     private static final Duration DEADLINE = Duration.ofMinutes(2);
 
@@ -45,13 +50,40 @@ public final class Dataset {
 
     /** Loads the data unless an earlier run has, and returns whether it did. */
     public boolean loadIfMissing() {
-        String marker = workload.prefix() + "loaded";
-        if (hawser.list(marker).contains(marker)) {
+        if (isLoaded()) {
             return false;
         }
-        // In one call, as the guide to operations advises. They are empty, so opening them all costs nothing.
-        hawser.create(names).forEach(Share::close);
-        inBatches((numbers, shares) -> {
+        loadSlice(0, 1);
+        markLoaded();
+        return true;
+    }
+
+    boolean isLoaded() {
+        return hawser.list(marker()).contains(marker());
+    }
+
+    /** Tells later runs that every slice has been loaded. */
+    void markLoaded() {
+        hawser.create(marker()).close();
+    }
+
+    private String marker() {
+        return workload.prefix() + "loaded";
+    }
+
+    /** Loads what falls to one part of a run. One client alone would keep all the machines waiting for minutes. */
+    void loadSlice(int part, int parts) {
+        int loaders = Math.min(parts, MAX_LOADERS);
+        if (part >= loaders) {
+            return;
+        }
+        if (part == 0) {
+            // In one call, as the guide to operations advises. They are empty, so opening them all costs nothing.
+            hawser.create(names).forEach(Share::close);
+        } else {
+            awaitShares();
+        }
+        inBatches(part, loaders, (numbers, shares) -> {
             List<CompletableFuture<? extends Outcome<?>>> loads = new ArrayList<>();
             for (int i = 0; i < shares.size(); i++) {
                 int share = numbers.get(i);
@@ -64,15 +96,19 @@ public final class Dataset {
                 }
             }
         });
-        hawser.create(marker).close();
-        return true;
+    }
+
+    private void awaitShares() {
+        if (!Waits.until(() -> Set.copyOf(hawser.list(workload.prefix())).containsAll(names), DEADLINE)) {
+            throw new RunFailedException("The first part has not created the shares.");
+        }
     }
 
     /** Checks fresh copies of all shares while nobody writes, and returns the sum of each one's tallies. */
     Map<Integer, Long> audit(Measurements findings) {
         var census = new Census();
         Map<Integer, Long> tallies = new ConcurrentHashMap<>();
-        inBatches((numbers, shares) -> {
+        inBatches(0, 1, (numbers, shares) -> {
             Snapshot view = hawser.snapshot();
             for (int i = 0; i < shares.size(); i++) {
                 Contents contents = Contents.read(numbers.get(i), Holdings.of(shares.get(i)), view);
@@ -87,9 +123,9 @@ public final class Dataset {
     }
 
     /** Neighbours tend to be in one group, so a batch takes shares that lie far apart, and all groups work at once. */
-    private void inBatches(BiConsumer<List<Integer>, List<Share>> user) {
+    private void inBatches(int first, int step, BiConsumer<List<Integer>, List<Share>> user) {
         int batches = Math.min(MAX_BATCHES, (names.size() + SHARES_AT_ONCE - 1) / SHARES_AT_ONCE);
-        for (int batch = 0; batch < batches; batch++) {
+        for (int batch = first; batch < batches; batch += step) {
             List<Integer> numbers = IntStream.iterate(
                             batch, number -> number < names.size(), number -> number + batches)
                     .boxed()

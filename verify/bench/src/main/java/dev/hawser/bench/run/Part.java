@@ -104,8 +104,11 @@ public final class Part {
         if (!balancing && isFirst()) {
             hawser.admin("stop-balancing", "{}");
         }
-        Map<Integer, Long> talliesBefore = isFirst() ? prepare(dataset) : Map.of();
+        Map<Integer, Long> talliesBefore = prepare(dataset);
         meet.accept(Stage.LOADED);
+        if (isFirst()) {
+            dataset.markLoaded();
+        }
 
         Plan.Fault fault = plan.fault();
         ServerFault serverFault = fault != null && fault.strikesServers() && fault.worksAcrossMachines()
@@ -183,7 +186,7 @@ public final class Part {
         return new Floor(route, plan.parts(), measurements);
     }
 
-    /** Returns the sum of each share's tallies before the run. */
+    /** Returns the sum of each share's tallies before the run, which only the first part needs. */
     private Map<Integer, Long> prepare(Dataset dataset) {
         Workload workload = plan.workload();
         audience.onNews(String.format(
@@ -191,7 +194,11 @@ public final class Part {
                 "Loading %,d containers in %,d shares",
                 workload.containers(),
                 workload.shares().size()));
-        if (dataset.loadIfMissing()) {
+        if (!dataset.isLoaded()) {
+            dataset.loadSlice(settings.index(), plan.parts());
+            return Map.of();
+        }
+        if (!isFirst()) {
             return Map.of();
         }
         audience.onNews("The data is there from an earlier run, and is audited instead");
