@@ -117,7 +117,8 @@ export class WaitForecast {
     this.#mostServed = Math.max(...this.#servedInPeriods);
     const growth = this.#growthTo(inHand);
     if (growth > 0) {
-      this.#growing.periods += periods;
+      // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
+      this.#growing.periods++;
       this.#growing.served += served;
       this.#growing.growth += growth;
     } else if (growth < 0 || inHand === 0 || this.#pausesRefusals) {

@@ -82,7 +82,8 @@ public final class WaitForecast {
         int grown = inHand - inHandAtStart + refused;
         // Where calls are few, many a period of an overload brings no change, and that says nothing either way.
         if (grown > 0) {
-            growingPeriods += periods;
+            // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
+            growingPeriods++;
             servedInGrowingPeriods += served;
             growthInGrowingPeriods += grown;
         } else if (grown < 0 || inHand == 0 || pausesRefusals()) {

@@ -76,6 +76,15 @@ class WaitForecastTest {
     }
 
     @Test
+    void aPauseOfTheQueuesOwnerIsNoOverload() {
+        nowMicros += Micros.ofSeconds(11);
+        waiting = ALWAYS_TAKEN;
+        run(2, 10, 10);
+
+        assertThat(refused).isZero();
+    }
+
+    @Test
     void aRefusedCallIsToldToComeBackWhenThoseAheadAreServed() {
         assertThat(forecast.retryAfterMicros(3_000)).isBetween(2_900_000L, 3_100_000L);
         assertThat(forecast.retryAfterMicros(0)).isEqualTo(500_000);
