@@ -1,11 +1,16 @@
 package dev.hawser.audit;
 
+import dev.hawser.audit.client.Cue;
 import dev.hawser.audit.client.Endpoint;
+import dev.hawser.audit.client.Flood;
 import dev.hawser.audit.client.HarbourMaster;
 import dev.hawser.audit.client.Probes;
+import dev.hawser.audit.client.Quotas;
+import dev.hawser.audit.client.ShipAgent;
 import dev.hawser.audit.fault.Consoles;
 import dev.hawser.audit.fault.Evidence;
 import dev.hawser.audit.fault.Layout;
+import dev.hawser.audit.fault.Mover;
 import dev.hawser.audit.fault.ServerFaults;
 import dev.hawser.audit.fault.Switchboard;
 import dev.hawser.audit.record.Event.Condition;
@@ -36,7 +41,8 @@ final class Audit {
     /**
      * @param faults the kinds of server fault to go through, again and again in random orders, until the duration is over
      * @param rush whether the clients keep one object hot throughout, and may take shortcuts
-     * @param stormWriters how many connections write the hot object afterwards
+     * @param moves whether shares are moved between groups throughout
+     * @param stormWriters how many connections write the hot object afterwards. If any do, an overload follows.
      * @param patience how long the cluster may take over anything once faults have ended
      */
     record Settings(
@@ -46,6 +52,7 @@ final class Audit {
             List<ServerFaults.Kind> faults,
             boolean replacesServer,
             boolean rush,
+            boolean moves,
             int stormWriters,
             Duration patience) {}
 
@@ -54,6 +61,7 @@ final class Audit {
     private final Recorder recorder;
     private final Evidence evidence;
     private final Random dice;
+    private final Cue cue = new Cue();
     private volatile boolean faultsAreOver;
 
     Audit(Settings settings, Path folder, Recorder recorder, PrintWriter out) {
@@ -71,10 +79,11 @@ final class Audit {
         try (Consoles consoles = consoles(client -> endpoint)) {
             work(
                     consoles,
+                    endpoint,
                     List.of(consoles::killOne, consoles::freezeOne),
                     () -> Waits.sleepMillis(settings.duration.toMillis()));
         }
-        settle(master);
+        settle(master, endpoint);
     }
 
     void runLocally(Layout layout) throws IOException {
@@ -110,16 +119,28 @@ final class Audit {
                     new Random(dice.nextLong()),
                     settings.patience);
             try (Consoles consoles = consoles(proxied)) {
-                work(
-                        consoles,
-                        clientFaults(consoles, network, founders),
-                        () -> evidence.during(Condition.FAULTS_KNOWN, "from now on", () -> inflictAll(faults)));
+                work(consoles, endpoint, clientFaults(consoles, network, founders), () -> {
+                    Mover mover = new Mover(
+                            endpoint,
+                            settings.moves ? layout.groups() : 0,
+                            evidence,
+                            cue,
+                            new Random(settings.seed),
+                            settings.patience);
+                    try (mover) {
+                        evidence.during(Condition.FAULTS_KNOWN, "from now on", () -> inflictAll(faults));
+                    }
+                });
             }
             if (switchboard != null) {
                 evidence.say("shortcuts dialled: " + (layout.secured() ? "hidden by TLS" : switchboard.shortcuts()));
             }
-            settle(master);
+            settle(master, endpoint);
             faults.countSurvivors();
+        }
+        if (layout.secured()) {
+            evidence.say("using up the sessions and the memory of a second cluster");
+            Quotas.probe(folder.resolve("small-cluster"), recorder, settings.patience);
         }
     }
 
@@ -137,6 +158,7 @@ final class Audit {
         if (settings.rush) {
             faults.add(() -> consoles.stutter(network, nodes));
         }
+        faults.add(() -> consoles.slowOne(network));
         return faults;
     }
 
@@ -152,7 +174,7 @@ final class Audit {
         return layout.secured() ? plan.secured() : plan;
     }
 
-    private void work(Consoles consoles, List<Runnable> clientFaults, Runnable serverFaults) {
+    private void work(Consoles consoles, Endpoint endpoint, List<Runnable> clientFaults, Runnable serverFaults) {
         consoles.start(settings.clients, settings.patience);
         evidence.say("the clients are at work");
         Thread tormentor = Waits.inBackground("client faults", () -> {
@@ -162,7 +184,8 @@ final class Audit {
                 Waits.sleepMillis(3000);
             }
         });
-        try {
+        ShipAgent agent = new ShipAgent(endpoint, recorder, cue, new Random(settings.seed), settings.patience);
+        try (agent) {
             serverFaults.run();
         } finally {
             faultsAreOver = true;
@@ -182,6 +205,7 @@ final class Audit {
             }
             Waits.sleepMillis(2000 + dice.nextInt(5000));
             faults.countSurvivors();
+            cue.give();
             if (!faults.inflict(left.remove(0))) {
                 return;
             }
@@ -192,10 +216,12 @@ final class Audit {
         }
     }
 
-    private void settle(HarbourMaster master) throws IOException {
+    private void settle(HarbourMaster master, Endpoint endpoint) throws IOException {
         if (settings.stormWriters > 0) {
             evidence.say(settings.stormWriters + " connections write one object");
             master.storm(settings.stormWriters);
+            evidence.say("overloading one object");
+            new Flood(endpoint, recorder, settings.patience).run();
         }
         evidence.say("resolving, and reading the final state");
         master.resolve(Recorder.readAll(folder));

@@ -54,7 +54,9 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--clients", description = "Client processes.")
     private int clients = 4;
 
-    @Option(names = "--storm", description = "Connections that write one object for 20 s at the end.")
+    @Option(
+            names = "--storm",
+            description = "Connections that write one object for 20 s at the end. An overload follows.")
     private int stormWriters;
 
     @Option(
@@ -62,6 +64,9 @@ public final class AuditCommand implements Callable<Integer> {
             description = "Keeps one object hot and many commits in flight throughout, and lets clients take shortcuts."
                     + " A local cluster then needs Linux.")
     private boolean rush;
+
+    @Option(names = "--moves", description = "Keeps moving the local cluster's shares between groups.")
+    private boolean moves;
 
     @Option(names = "--replicas", description = "Replicas of each group of the local cluster: 3 or 5.")
     private int replicas = 3;
@@ -78,7 +83,9 @@ public final class AuditCommand implements Callable<Integer> {
                     "Deals its servers evenly to 3 or more zones. Kills, freezes and cuts then take a whole zone.")
     private int zones;
 
-    @Option(names = "--secure", description = "Gives the local cluster TLS and tokens, and tries the rights.")
+    @Option(
+            names = "--secure",
+            description = "Gives the local cluster TLS and tokens, and tries the rights and quotas.")
     private boolean secure;
 
     @Option(names = "--faults", split = ",", description = "The faults of the local cluster.")
@@ -92,7 +99,7 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--trust", description = "With --connect: use TLS, and trust this PEM file.")
     private @Nullable Path trust;
 
-    @Option(names = "--token-file", description = "With --connect: a token that may write audit/*.")
+    @Option(names = "--token-file", description = "With --connect: a token that has the right admin:audit/*.")
     private @Nullable Path tokenFile;
 
     @Option(names = "--keep", description = "A new folder in which to keep the record and the logs.")
@@ -129,8 +136,8 @@ public final class AuditCommand implements Callable<Integer> {
         }
         // In a rush, clients would find their own way to a new server, which no cut could close.
         boolean replacesServer = !rush;
-        var settings =
-                new Audit.Settings(seed, duration, clients, faults, replacesServer, rush, stormWriters, patience);
+        var settings = new Audit.Settings(
+                seed, duration, clients, faults, replacesServer, rush, moves, stormWriters, patience);
         Path folder = keep == null ? Folders.createTemporary() : Files.createDirectories(keep.toAbsolutePath());
         out.println("Recording in " + folder);
         try (Recorder recorder = new Recorder(folder, "master")) {

@@ -21,7 +21,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AuditTest {
     /** These rest on a machine that keeps up, and speed is not for a test to judge. */
-    private static final Set<Promise> TIMED = EnumSet.of(Promise.DEADLINE, Promise.FAILOVER, Promise.CALM);
+    private static final Set<Promise> TIMED = EnumSet.of(
+            Promise.DEADLINE,
+            Promise.FAILOVER,
+            Promise.CALM,
+            Promise.LONG_RUNNING,
+            Promise.SLOW_HOLDERS,
+            Promise.SLOW_LINK);
 
     @Test
     void realServersKeepTheirPromisesWhenOneLosesItsDisk(@TempDir Path folder) throws IOException {
@@ -30,6 +36,7 @@ class AuditTest {
                 Duration.ofSeconds(1),
                 2,
                 List.of(ServerFaults.Kind.EMPTY_DISK),
+                false,
                 false,
                 false,
                 0,

@@ -113,6 +113,16 @@ public final class Network implements AutoCloseable {
                 .toList());
     }
 
+    /** Slows both directions of each connection that a node makes, and returns what heals that. */
+    public Runnable throttle(Node caller, int bytesPerSecond) {
+        List<Proxy> proxies = links.stream()
+                .filter(link -> link.caller().equals(caller))
+                .map(Link::proxy)
+                .toList();
+        proxies.forEach(proxy -> proxy.throttle(bytesPerSecond));
+        return () -> proxies.forEach(proxy -> proxy.throttle(0));
+    }
+
     /** Breaks every connection to or from a node. */
     public void reset(Node node) {
         links.stream()

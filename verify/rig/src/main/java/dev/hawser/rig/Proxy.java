@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -23,6 +24,7 @@ import java.util.function.UnaryOperator;
  */
 public final class Proxy implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final int THROTTLED_BYTES = 512;
 
     private final String address;
     private final String target;
@@ -37,6 +39,8 @@ public final class Proxy implements AutoCloseable {
         thread.setDaemon(true);
         return thread;
     });
+
+    private volatile int bytesPerSecond;
 
     public Proxy(String target) {
         this(target, UnaryOperator.identity());
@@ -73,6 +77,11 @@ public final class Proxy implements AutoCloseable {
     /** Returns the valve on what the target sends back. */
     public Valve backward() {
         return backward;
+    }
+
+    /** Limits what each connection carries in each direction. With 0 there is no limit. */
+    void throttle(int bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     /** Breaks the present connections, and loses what is held in them. */
@@ -123,7 +132,11 @@ public final class Proxy implements AutoCloseable {
             byte[] buffer = new byte[BUFFER_BYTES];
             for (int count = 0; count >= 0; ) {
                 to.getOutputStream().write(buffer, 0, count);
-                count = readOrEnd(in, buffer);
+                int rate = bytesPerSecond;
+                count = readOrEnd(in, buffer, rate == 0 ? BUFFER_BYTES : THROTTLED_BYTES);
+                if (rate > 0) {
+                    Waits.sleep(Duration.ofSeconds(count).dividedBy(rate));
+                }
                 valve.awaitOpen();
             }
         } catch (IOException | InterruptedException ended) {
@@ -133,9 +146,9 @@ public final class Proxy implements AutoCloseable {
         discard(to);
     }
 
-    private static int readOrEnd(InputStream in, byte[] buffer) {
+    private static int readOrEnd(InputStream in, byte[] buffer, int most) {
         try {
-            return in.read(buffer);
+            return in.read(buffer, 0, most);
         } catch (IOException broken) {
             return -1;
         }

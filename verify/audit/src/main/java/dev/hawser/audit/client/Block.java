@@ -9,7 +9,7 @@ import dev.hawser.audit.record.Step;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The collections of one share: a block of the yard. */
+/** The collections of one share: a block of the yard, or a ship. */
 record Block(
         int number, Share share, SharedMap<String, Box> slots, SharedQueue<String> trucks, SharedList<String> plan) {
     static final String CRANES = "cranes";
@@ -20,6 +20,12 @@ record Block(
 
     /** The key that inspections update under a guard. Like all other keys it sorts before the slots, outside their scans. */
     static final String SEAL = "customs-seal";
+
+    /** The key that is saved only if it still has the version that was shown. */
+    static final String FORM = "form";
+
+    /** The key under which a ship has its number, which tells it from earlier shares of the same name. */
+    static final String NUMBER = "number";
 
     static Block of(int number, Share share) {
         return new Block(

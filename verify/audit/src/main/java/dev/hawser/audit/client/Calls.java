@@ -82,6 +82,19 @@ final class Calls {
         note(Verb.RESTAMP, block, key, Box.text(new Box(container, stamp)));
     }
 
+    void onlyIf(Block block, String key, @Nullable Box shown, @Nullable String version) {
+        note(Verb.ONLY_IF, block, key, Box.text(shown));
+        block.slots().onlyIfVersion(tx(), key, version);
+    }
+
+    boolean hasLost(Block block, String key) {
+        boolean lost = tx().hasLost();
+        if (lost) {
+            note(Verb.LOST, block, key, "");
+        }
+        return lost;
+    }
+
     void add(Block block, String counter, long amount) {
         block.counter(counter).add(tx(), amount);
         note(Verb.ADD, block, counter, String.valueOf(amount));

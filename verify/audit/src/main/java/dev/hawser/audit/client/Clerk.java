@@ -4,6 +4,7 @@ import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
+import dev.hawser.ShareDeletedException;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
@@ -14,8 +15,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Runs and resolves transactions on one connection, and records them. Any thread may use it. */
 final class Clerk {
@@ -47,24 +50,42 @@ final class Clerk {
         return run(Job.SIGN, seed, id, id + Event.USE_MARK + client + '.' + runs.incrementAndGet(), deadline);
     }
 
+    /** Runs work that is no {@link Job}. The options must have a label. */
+    Event.Ended run(TransactionOptions options, Duration deadline, Consumer<Calls> work) {
+        TransactionId id = hawser.newTransactionId();
+        return run(options.withId(id), id.toString(), deadline, work);
+    }
+
     private Result run(Job job, long seed, TransactionId id, String recordedId, Duration deadline) {
-        TransactionOptions options =
-                TransactionOptions.labelled(job.name()).withId(id).withDeadline(deadline);
+        TransactionOptions options = TransactionOptions.labelled(job.name()).withId(id);
         if (Math.floorMod(seed, 3) == 0) {
             // The earliest report gives the next transaction the best chance to overtake this one.
             options = options.untilDurable();
         }
+        return run(options, recordedId, deadline, calls -> {
+                    Random dice = new Random(seed);
+                    List<Block> shuffled = new ArrayList<>(blocks);
+                    Collections.shuffle(shuffled, dice);
+                    job.run(calls, shuffled, dice);
+                })
+                .result();
+    }
+
+    private Event.Ended run(TransactionOptions options, String recordedId, Duration deadline, Consumer<Calls> work) {
         boolean disconnected = hawser.state() == ConnectionState.DISCONNECTED;
-        recorder.add(
-                new Event.Began(recordedId, client, job.name(), System.nanoTime(), deadline.toNanos(), disconnected));
+        String job = Objects.toString(options.label());
+        recorder.add(new Event.Began(recordedId, client, job, System.nanoTime(), deadline.toNanos(), disconnected));
         Event.Ended ended;
         try {
-            ended = describe(recordedId, hawser.tryTransact(options, tx -> body(recordedId, job, seed, tx)));
+            ended = describe(
+                    recordedId, hawser.tryTransact(options.withDeadline(deadline), tx -> body(recordedId, work, tx)));
         } catch (Job.GaveUp e) {
             ended = uncommitted(recordedId, Result.THREW, "");
+        } catch (ShareDeletedException e) {
+            ended = uncommitted(recordedId, Result.THREW, "DELETED");
         }
         recorder.add(ended);
-        return ended.result();
+        return ended;
     }
 
     static Result record(Recorder recorder, TransactionId id, Resolution resolution) {
@@ -82,14 +103,11 @@ final class Clerk {
         return result;
     }
 
-    private String body(String recordedId, Job job, long seed, Transaction tx) {
-        Random dice = new Random(seed);
-        List<Block> shuffled = new ArrayList<>(blocks);
-        Collections.shuffle(shuffled, dice);
+    private String body(String recordedId, Consumer<Calls> work, Transaction tx) {
         String stamp = client + '.' + runs.incrementAndGet();
         Calls calls = new Calls(tx, stamp);
         try {
-            job.run(calls, shuffled, dice);
+            work.accept(calls);
             return stamp;
         } finally {
             recorder.add(new Event.Ran(recordedId, stamp, System.nanoTime(), tx.snapshotTime(), calls.steps()));

@@ -1,5 +1,6 @@
 package dev.hawser.audit.client;
 
+import dev.hawser.Changes;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
@@ -20,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +32,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A client process. One connection works and watches. A second opens and closes shares, and resolves the first one's
- * transactions while they are in flight. A third only watches one or two shares. The process works until its input ends, and
- * it has committed once more. In a rush, the first two also write the hot object without a pause, and a fourth works in a large share.
+ * transactions while they are in flight. A third only watches one or two shares, and a fourth visits ships. The process works until its input ends, and
+ * it has committed once more. In a rush, the first two also write the hot object without a pause, and a fifth works in a large share.
  */
 public final class Console {
     private static final int WORKERS = 6;
     private static final int COUNTERS_IN_A_RUSH = 3;
     private static final Duration FOR_EVER = Duration.ofDays(1);
+    private static final Duration LAST_WAIT = Duration.ofSeconds(30);
     private static final long PAUSE_NANOS = Duration.ofMillis(250).toNanos();
 
     private final String name;
@@ -93,8 +97,13 @@ public final class Console {
         repeat("rival", new Rival(main, clerk, folder.resolve("ids"))::useAnId);
         Onlooker onlooker = new Onlooker(main, name + "/w", recorder);
         repeat("onlooker", dice -> look(onlooker, blocks, dice));
-        watch(main, onlooker, blocks);
-        postLookout();
+        watch(main, (snapshot, changes) -> onlooker.onChanges(snapshot, changes, blocks, Set.of()));
+        Onlooker lookout = postLookout();
+        Planner planner = new Planner(main, clerk, blocks, recorder);
+        repeat("form", dice -> planner.saveForm(second.snapshot().time(), dice));
+        repeat("quick planner", planner::planQuickly);
+        repeat("slow planner", planner::planSlowly);
+        Pilot pilot = sendPilot();
         List<Block> kept = rush ? startRush(clerk, second) : List.of();
         repeat("roamer", dice -> roam(new Onlooker(second, name + "/r", recorder), kept, dice));
         repeat("meddler", dice -> meddle(second, dice));
@@ -109,10 +118,13 @@ public final class Console {
         }
         working = false;
         Waits.join(threads);
+        onlooker.awaitReturns(LAST_WAIT);
+        lookout.awaitReturns(LAST_WAIT);
+        pilot.awaitDeletions(LAST_WAIT);
     }
 
     /** The view of few shares moves on while another's group is down, which is when commits come late. */
-    private void postLookout() {
+    private Onlooker postLookout() {
         Hawser hawser = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
         Onlooker lookout = new Onlooker(hawser, name + "/l", recorder);
         List<Integer> numbers = seeds.ints(0, Step.SHARES)
@@ -120,7 +132,20 @@ public final class Console {
                 .limit(1 + seeds.nextInt(2))
                 .boxed()
                 .toList();
-        watch(hawser, lookout, Waits.patiently(FOR_EVER, () -> lookout.open(endpoint, numbers, Occasion.OPENED)));
+        List<Block> blocks = Waits.patiently(FOR_EVER, () -> lookout.open(endpoint, numbers, Occasion.OPENED));
+        watch(hawser, (snapshot, changes) -> lookout.onChanges(snapshot, changes, blocks, Set.of()));
+        return lookout;
+    }
+
+    private Pilot sendPilot() {
+        Hawser hawser = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
+        Onlooker onlooker = new Onlooker(hawser, name + "/p", recorder);
+        List<Integer> numbers = List.of(0, 1 + seeds.nextInt(Step.SHARES - 1));
+        List<Block> blocks = Waits.patiently(FOR_EVER, () -> onlooker.open(endpoint, numbers, Occasion.OPENED));
+        Pilot pilot = new Pilot(hawser, new Clerk(hawser, name + "/p", blocks, recorder), onlooker, blocks, recorder);
+        watch(hawser, pilot::onChanges);
+        endpoint.shipNames().forEach(ship -> repeat("pilot", pilot.visitorOf(ship)));
+        return pilot;
     }
 
     /** Returns the block of the hot object, which the second connection keeps open while it roams. */
@@ -141,7 +166,7 @@ public final class Console {
     /** It has a connection of its own, as the watcher must hear only of commits that are in the record. */
     private void runWarehouse() {
         Hawser own = Waits.patiently(FOR_EVER, () -> endpoint.builder().connect());
-        Share share = Waits.patiently(FOR_EVER, () -> own.create(endpoint.prefix() + "warehouse"));
+        Share share = Waits.patiently(FOR_EVER, () -> own.create(endpoint.warehouseName()));
         repeat("warehouse", new Warehouse(own, share, recorder)::workAndCount);
     }
 
@@ -189,11 +214,11 @@ public final class Console {
         onlooker.lookAgain(held, blocks);
     }
 
-    private void watch(Hawser hawser, Onlooker onlooker, List<Block> blocks) {
+    private void watch(Hawser hawser, BiConsumer<Snapshot, Changes> watcher) {
         Random dice = new Random(seeds.nextLong());
         hawser.watch(Executors.newSingleThreadExecutor(), (snapshot, changes) -> {
             try {
-                onlooker.onChanges(snapshot, changes, blocks);
+                watcher.accept(snapshot, changes);
             } catch (RuntimeException e) {
                 // The library would only log it.
                 Thread.getDefaultUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);

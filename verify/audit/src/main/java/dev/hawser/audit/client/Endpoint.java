@@ -59,6 +59,15 @@ public record Endpoint(
         return IntStream.range(0, Step.SHARES).mapToObj(this::shareName).toList();
     }
 
+    /** Returns the names of the shares that are deleted and made anew, again and again. */
+    public List<String> shipNames() {
+        return List.of(prefix + "ship/a", prefix + "ship/b");
+    }
+
+    public String warehouseName() {
+        return prefix + "warehouse";
+    }
+
     List<String> toJvmOptions() {
         return hostsFile == null ? List.of() : List.of("-Djdk.net.hosts.file=" + hostsFile);
     }

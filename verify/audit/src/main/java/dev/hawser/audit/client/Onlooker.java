@@ -4,11 +4,14 @@ import dev.hawser.Changes;
 import dev.hawser.Hawser;
 import dev.hawser.InDoubtException;
 import dev.hawser.Share;
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Snapshot;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Occasion;
+import dev.hawser.audit.record.Event.Topic;
 import dev.hawser.audit.record.Recorder;
 import dev.hawser.audit.record.Step;
+import dev.hawser.rig.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +35,14 @@ final class Onlooker {
         long fromNanos = System.nanoTime();
         Snapshot snapshot = hawser.snapshot();
         recorder.add(read(snapshot, blocks, Occasion.LATEST, fromNanos, freshNanos(snapshot)));
+        if (!snapshot.unavailableShares().isEmpty()) {
+            long askedNanos = System.nanoTime();
+            Snapshot whole = hawser.lastWholeSnapshot();
+            // It may be from before some of these shares were opened.
+            List<Block> known =
+                    blocks.stream().filter(block -> knows(whole, block)).toList();
+            recorder.add(read(whole, known, Occasion.LAST_WHOLE, askedNanos, freshNanos(whole)));
+        }
         return snapshot;
     }
 
@@ -52,7 +63,17 @@ final class Onlooker {
         return blocks;
     }
 
-    void onChanges(Snapshot snapshot, Changes changes, List<Block> blocks) {
+    /** Waits for the shares that are unavailable. Call it once all faults are over. */
+    void awaitReturns(Duration patience) {
+        Waits.until(patience, () -> hawser.snapshot().unavailableShares().isEmpty());
+        recorder.add(new Event.Probed(
+                Topic.RETURNS,
+                client,
+                "[]",
+                hawser.snapshot().unavailableShares().toString()));
+    }
+
+    void onChanges(Snapshot snapshot, Changes changes, List<Block> blocks, Set<Integer> deleted) {
         Set<String> changed = new TreeSet<>();
         for (Block block : blocks) {
             block.slots().changedKeys(changes).forEach(key -> changed.add(block.number() + "/" + key));
@@ -62,7 +83,26 @@ final class Onlooker {
                         new Event.Told(commit.id().toString(), commit.time(), commit.visibleFrom(), commit.isLate()))
                 .toList();
         Event.Viewed view = read(snapshot, blocks, Occasion.WATCHED, System.nanoTime(), freshNanos(snapshot));
-        recorder.add(new Event.Delivered(view, changes.isCatchUp(), commits, changed));
+        recorder.add(new Event.Delivered(view, changes.isCatchUp(), commits, changed, deleted));
+    }
+
+    private static boolean knows(Snapshot snapshot, Block block) {
+        String name = block.share().name();
+        return snapshot.holds(name) || snapshot.unavailableShares().contains(name);
+    }
+
+    private void readInVain(Snapshot snapshot, Block block) {
+        String got;
+        try {
+            got = "read " + block.slots().get(snapshot, Block.NOTE);
+        } catch (ShareUnavailableException e) {
+            got = snapshot.holds(e.share()) ? "held" : e.share();
+        }
+        recorder.add(new Event.Probed(
+                Topic.UNAVAILABLE,
+                client + " at " + snapshot.time(),
+                block.share().name(),
+                got));
     }
 
     /** Reads the clock before the age, so that a pause between the two cannot make the claim look bolder. */
@@ -77,10 +117,11 @@ final class Onlooker {
         Calls calls = new Calls(snapshot, "");
         Set<Integer> shares = new TreeSet<>();
         Set<Integer> doubted = new TreeSet<>();
+        Set<Integer> unavailable = new TreeSet<>();
         for (Block block : blocks) {
             if (snapshot.unavailableShares().contains(block.share().name())) {
-                // Like a doubt, it says itself that it cannot tell.
-                doubted.add(block.number());
+                unavailable.add(block.number());
+                readInVain(snapshot, block);
                 continue;
             }
             shares.add(block.number());
@@ -89,6 +130,8 @@ final class Onlooker {
                     () -> calls.get(block, Step.HEADER),
                     () -> calls.get(block, Block.NOTE),
                     () -> calls.get(block, Block.SEAL),
+                    () -> calls.get(block, Block.FORM),
+                    () -> calls.get(block, Step.BERTH_PLAN),
                     () -> calls.count(block, Step.TALLY),
                     () -> calls.count(block, Block.CRANES),
                     () -> calls.count(block, Block.WAITING),
@@ -114,6 +157,7 @@ final class Onlooker {
                 snapshot.time(),
                 shares,
                 doubted,
+                unavailable,
                 calls.steps());
     }
 }

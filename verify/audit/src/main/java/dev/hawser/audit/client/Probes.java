@@ -67,6 +67,7 @@ public final class Probes {
             right("opening without a right", DENIED, () -> hawser.open(endpoint.shareName(1)));
             right("creating without a right", DENIED, () -> hawser.create(scratch + "2"));
             right("listing", List.of(readOnly, scratch).toString(), () -> hawser.list(""));
+            right("deleting with the right to write", DENIED, () -> hawser.delete(scratch));
             right("an operator's command", DENIED, () -> hawser.admin("status", "{}"));
             right("resolving another's id", DENIED, () -> hawser.resolve(other.newTransactionId()));
         }
@@ -102,6 +103,17 @@ public final class Probes {
         }
         limit("a share that nobody made", REJECTED, () -> hawser.open(scratch + "-none"));
         limit("a collection name of 101 characters", REJECTED, () -> share.counter("c".repeat(101)));
+        limit(
+                "a turn of over 10 s",
+                "refused",
+                () -> hawser.tryTransact(
+                                        TransactionOptions.DEFAULT.longRunning(
+                                                Duration.ofSeconds(11),
+                                                tx -> share.counter("long").add(tx, 1)),
+                                        tx -> "ran")
+                                instanceof Outcome.Refused
+                        ? "refused"
+                        : "not refused");
         limit("a label of 65 characters", REJECTED, () -> TransactionOptions.labelled("l".repeat(65)));
     }
 

@@ -80,6 +80,14 @@ public final class Consoles implements AutoCloseable {
         heal.run();
     }
 
+    /** Gives each of a process's connections 64 kbit/s, which is less than its shares' changes need. */
+    public void slowOne(Network network) {
+        Running victim = pick();
+        Runnable heal = network.throttle(victim.node, 8000);
+        evidence.during(Condition.CLIENT_SLOW, victim.name, () -> Waits.sleepMillis(15_000));
+        heal.run();
+    }
+
     /**
      * Holds up one link after another of all the processes, mostly for less than it takes them to give a link up. Frames
      * from two gateways then overtake each other. This excuses no failure.

@@ -91,7 +91,7 @@ public final class ServerFaults {
             case BRIDGE -> breakPaths(name, few(), servers.subList(minority + 1, servers.size()), true);
             case SHATTER -> fault(name, () -> shatter(name));
             case LOSE_MAJORITY -> fault(name, () -> loseMajority(name));
-            case STRAND -> fault(name, this::strand);
+            case STRAND -> fault(name, () -> strand(name));
             case EMPTY_DISK -> fault(name, () -> forget(name, ServerProcess::wipe));
             case OLD_DISK -> fault(name, () -> forgetSinceNow(name));
             case POWER_CUT -> fault(name, () -> Fleet.killAtOnce(servers));
@@ -151,10 +151,12 @@ public final class ServerFaults {
         evidence.during(Condition.NO_MAJORITY, name, this::hold);
     }
 
-    private void strand() {
+    private void strand(String name) {
         freezeOrKill(servers.subList(0, minority + 1));
-        hold();
-        hold();
+        evidence.during(Condition.GROUPS_LOST, name, () -> {
+            hold();
+            hold();
+        });
     }
 
     private void freezeOrKill(List<ServerProcess> victims) {

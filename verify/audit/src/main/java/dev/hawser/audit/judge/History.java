@@ -1,16 +1,21 @@
 package dev.hawser.audit.judge;
 
 import dev.hawser.audit.record.Event;
+import dev.hawser.audit.record.Event.Condition;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A record, sorted into transactions, views and the rest. */
 final class History {
+    private static final Set<Condition> OWN_FAULTS =
+            Set.of(Condition.CLIENT_CUT_OFF, Condition.CLIENT_DEAF, Condition.CLIENT_SLOW);
+
     final Map<String, Work> works = new LinkedHashMap<>();
     final Map<String, SharedId> sharedIds = new LinkedHashMap<>();
     final List<Event.Viewed> views;
@@ -18,6 +23,8 @@ final class History {
     final List<Event.Span> spans;
     final List<Event.Paused> pauses;
     final List<Event.Probed> probes;
+    final List<Event.Deleted> deletions;
+    final List<Event.Moved> moves;
 
     /** The committed transactions in the order that they claim. One that only read comes after the writers of its time. */
     final List<Work> commits;
@@ -44,6 +51,8 @@ final class History {
         spans = only(events, Event.Span.class);
         pauses = only(events, Event.Paused.class);
         probes = only(events, Event.Probed.class);
+        deletions = only(events, Event.Deleted.class);
+        moves = only(events, Event.Moved.class);
         commits = works.values().stream()
                 .filter(Work::committed)
                 .sorted(Comparator.comparingLong(Work::time).thenComparing(work -> !work.writes()))
@@ -79,6 +88,31 @@ final class History {
 
     List<Event.Span> spans(Event.Condition condition) {
         return spans.stream().filter(span -> span.condition() == condition).toList();
+    }
+
+    /** Tells whether a process was paused for long, or had a fault of its own, at some time between two moments. */
+    boolean isTroubled(String process, long fromNanos, long toNanos) {
+        return spans.stream()
+                        .anyMatch(span -> isOwnFault(span, process)
+                                && span.fromNanos() < toNanos
+                                && span.toNanos() + Service.RECONNECT_NANOS > fromNanos)
+                || pauses.stream()
+                        .anyMatch(pause -> pause.process().equals(process)
+                                && pause.toNanos() - pause.fromNanos() > Service.LONG_PAUSE_NANOS
+                                && pause.fromNanos() < toNanos
+                                && pause.toNanos() > fromNanos);
+    }
+
+    /** Tells whether a fault or a planned change of the servers began between two moments. */
+    boolean faultStrikes(long fromNanos, long toNanos) {
+        return spans.stream()
+                .anyMatch(span -> (span.condition() == Condition.FAULT || Service.BEARABLE.contains(span.condition()))
+                        && span.fromNanos() > fromNanos
+                        && span.fromNanos() < toNanos);
+    }
+
+    static boolean isOwnFault(Event.Span span, String process) {
+        return span.target().equals(process) && OWN_FAULTS.contains(span.condition());
     }
 
     private static <T> List<T> only(List<Event> events, Class<T> type) {

@@ -16,6 +16,9 @@ public final class Judge {
         SharedId.judge(history, verdict);
         Views.judge(history, verdict);
         Watchers.judge(history, model, verdict);
+        LostGroups.judge(history, verdict);
+        Deletions.judge(history, verdict);
+        Versions.judge(history, model, verdict);
         Service.judge(history, verdict);
         return verdict;
     }

@@ -41,7 +41,7 @@ final class Model {
     }
 
     static boolean isGuarded(Step step) {
-        return step.verb() == Step.Verb.RESTAMP || step.verb() == Step.Verb.ADD;
+        return step.verb() == Step.Verb.RESTAMP || step.verb() == Step.Verb.ONLY_IF || step.verb() == Step.Verb.ADD;
     }
 
     static String objectOf(Step step) {
@@ -72,7 +72,8 @@ final class Model {
             String object = objectOf(step);
             String value = value(object);
             switch (step.verb()) {
-                case GET, QUEUE, ORDER -> expect(step, value);
+                case GET, QUEUE, ORDER, ONLY_IF -> expect(step, value);
+                case LOST -> {}
                 case COUNT -> expect(step, value.isEmpty() ? "0" : value);
                 case SCAN -> expect(step, scan(step));
                 case PUT, DELETE -> written.put(object, step.text());

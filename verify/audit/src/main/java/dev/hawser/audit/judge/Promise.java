@@ -60,6 +60,40 @@ public enum Promise {
     GUARDS("Guards and bounds hold", "blind updates and adds across shares, near the bounds", "commits"),
     COLLECTIONS(
             "Queues and lists keep the order of commits", "blind appends, inserts and moves; rival consumers", "reads"),
+    VERSIONS(
+            "A save needs the version that was shown, and no more",
+            "forms are saved late, by rivals, across groups",
+            "saves"),
+    AFTER("A commit comes after its token", "tokens from another connection", "commits"),
+    LONG_RUNNING(
+            "A long transaction commits on a busy object", "bodies of up to 1.3 s among quick writers", "transactions"),
+    SLOW_HOLDERS("A slow body does not keep its turn", "bodies of 3 s among quick writers", "transactions"),
+    OVERLOAD(
+            "An overload applies nothing that it refuses, and says when to retry",
+            "one object is flooded, and its commits counted",
+            "refusals"),
+    MOVES("A share's move ends", "moves are ordered and called off through every fault", "moves"),
+    DELETED(
+            "Nothing commits to a share after its deletion",
+            "shares are deleted and made anew under their writers",
+            "transactions"),
+    TOLD_OF_DELETION(
+            "A watcher is told of a deletion, and only of a real one",
+            "the same, also while it is cut off",
+            "deletions told"),
+    OLD_HANDLES("An old handle never reaches a new share of its name", "it is used once the new one is open", "tries"),
+    GOES_ON("A view goes on without a lost group", "some groups lose their majority; looks from 6 s on", "snapshots"),
+    UNAVAILABLE("A share that was left behind cannot be read", "the same, and every other fault", "tries"),
+    LAST_WHOLE(
+            "The last whole snapshot is whole, and the last", "asked for whenever a share is unavailable", "snapshots"),
+    RETURNS(
+            "An unavailable share comes back, in a catch-up",
+            "watchers' calls, and views after the last fault",
+            "looks"),
+    SLOW_LINK(
+            "A process on a slow link commits, and its view advances",
+            "64 kbit/s for each connection, for 15 s",
+            "spells"),
     WATCHED_COMMITS("A watcher gets every commit, once, in order", "slow watchers, failovers", "commits told"),
     LATE_COMMITS(
             "It gets a parked commit's true time, and is told that it is late",
@@ -100,6 +134,11 @@ public enum Promise {
     TWINS("A twin exits, and its original lives", "a server is started from a running one's copied folder", "looks"),
     SURVIVAL("No process ends by itself", "every fault, with small heaps", "looks"),
     LIMITS("Limits are enforced", "requests on either side of them", "requests"),
+    QUOTAS("One identity cannot take all sessions", "it connects until it is turned away", "requests"),
+    FULL_HEAP(
+            "A full heap refuses growth, and loses nothing",
+            "a cluster is filled, loses a disk, and is relieved",
+            "requests"),
     RIGHTS("Tokens and rights are enforced", "missing, forged, expired and narrow tokens", "requests");
 
     final String text;

@@ -60,7 +60,7 @@ final class Replay {
                 view.client() + " " + view.occasion() + " at " + view.time());
         List<String> containers = new ArrayList<>();
         List<Step> scans = view.steps().stream()
-                .filter(step -> step.verb() == Step.Verb.SCAN)
+                .filter(step -> step.verb() == Step.Verb.SCAN && step.share() < Step.SHARES)
                 .toList();
         for (Step scan : scans) {
             Step.items(scan.text())
@@ -103,8 +103,11 @@ final class Replay {
             List<Model.Mismatch> wrong = model.read(view.steps(), Long.MAX_VALUE);
             verdict.require(
                     Promise.NEVER_LOST,
-                    wrong.isEmpty() && view.doubted().isEmpty(),
-                    () -> wrong + " through " + view.client() + ", in doubt " + view.doubted());
+                    wrong.isEmpty()
+                            && view.doubted().isEmpty()
+                            && view.unavailable().isEmpty(),
+                    () -> wrong + " through " + view.client() + ", in doubt " + view.doubted() + ", unavailable "
+                            + view.unavailable());
         }
         history.commits.stream()
                 .filter(work -> work.writes() && work.told() == Result.COMMITTED)

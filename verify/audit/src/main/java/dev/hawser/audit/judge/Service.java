@@ -21,10 +21,10 @@ import java.util.stream.Stream;
 final class Service {
     private static final long DEADLINE_SLACK_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long DEFAULT_DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long RECONNECT_NANOS = Duration.ofSeconds(5).toNanos();
-    private static final long LONG_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+    static final long RECONNECT_NANOS = Duration.ofSeconds(5).toNanos();
+    static final long LONG_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int HOT_HANDOFFS_PER_SECOND = 20;
-    private static final Set<Condition> BEARABLE = EnumSet.of(
+    static final Set<Condition> BEARABLE = EnumSet.of(
             Condition.ONE_SERVER_LOST, Condition.ONE_ZONE_LOST, Condition.PATH_BROKEN, Condition.PLANNED_CHANGE);
 
     private final History history;
@@ -39,6 +39,8 @@ final class Service {
         Service service = new Service(history, verdict);
         history.works.values().forEach(service::checkDeadline);
         history.spans.forEach(service::checkSpan);
+        history.works.values().forEach(service::checkTurns);
+        history.moves.forEach(move -> verdict.count(Promise.MOVES));
         service.noteFigures();
         for (Event.Probed probe : history.probes) {
             verdict.check(Promise.valueOf(probe.topic().name()), probe.got().equals(probe.expected()), probe::toString);
@@ -67,7 +69,8 @@ final class Service {
             case CLIENT_CUT_OFF -> checkCutOff(span);
             case RECOVERY -> verdict.check(Promise.RECOVERS, commitsOfTarget(span) > 0, span::toString);
             case STORM -> verdict.check(Promise.NO_STARVING, commitsOfTarget(span) > 0, span::toString);
-            case FAULT, CLIENT_DEAF -> {}
+            case CLIENT_SLOW -> checkSlowLink(span);
+            case FAULT, GROUPS_LOST, CLIENT_DEAF -> {}
         }
     }
 
@@ -94,22 +97,78 @@ final class Service {
                 boolean ranOutOfTime =
                         work.ended != null && List.of("CONFLICT", "IN_DOUBT").contains(work.ended.reason());
                 boolean failed = ranOutOfTime || work.told() == Result.REFUSED || work.told() == Result.UNKNOWN;
-                verdict.check(promise, !failed || work.lostItsId(), () -> span + " " + work);
+                verdict.check(promise, !failed || work.lostItsId() || lostItsShare(work), () -> span + " " + work);
             }
         }
+    }
+
+    /** A call whose answer is lost cannot be sent again once its share is deleted. It is unknown, and must still resolve. */
+    private boolean lostItsShare(Work work) {
+        return work.told() == Result.UNKNOWN
+                && !work.runs.isEmpty()
+                && history.deletions.stream()
+                        .anyMatch(deletion -> deletion.fromNanos() < work.endNanos()
+                                && work.lastRun().steps().stream().anyMatch(step -> step.share() == deletion.share()));
     }
 
     /** Tells whether some other fault may be why a transaction failed. */
     private boolean isExcused(Work work) {
         for (Event.Span span : history.spans) {
-            boolean ownFault = span.target().equals(work.process())
-                    && (span.condition() == Condition.CLIENT_CUT_OFF || span.condition() == Condition.CLIENT_DEAF);
-            if ((ownFault || span.condition() == Condition.FAULT)
+            if ((History.isOwnFault(span, work.process()) || span.condition() == Condition.FAULT)
                     && work.overlaps(span.fromNanos(), span.toNanos() + RECONNECT_NANOS)) {
                 return true;
             }
         }
         return work.ended == null || pausedNanos(work) > LONG_PAUSE_NANOS;
+    }
+
+    private void checkTurns(Work work) {
+        if (work.committed()) {
+            verdict.require(
+                    Promise.LONG_RUNNING,
+                    work.lastRun().steps().stream().noneMatch(step -> step.verb() == Step.Verb.LOST),
+                    () -> "It had been told that it had lost: " + work);
+        }
+        if (work.began.job().equals(Step.LONG_JOB) && isUndisturbed(work)) {
+            verdict.check(Promise.LONG_RUNNING, work.committed(), work::toString);
+        } else if (work.began.job().equals(Step.SLOW_JOB) && work.runs.size() > 1 && isUndisturbed(work)) {
+            verdict.check(
+                    Promise.SLOW_HOLDERS, !work.committed() || !keptQuickJobWaiting(work.lastRun()), work::toString);
+        }
+    }
+
+    /** Tells whether one waited through the last two thirds of a slow run, by when the run's turn must have ended. */
+    private boolean keptQuickJobWaiting(Event.Ran run) {
+        long turnEndedNanos = run.nanos() - Step.SLOW_BODY.toNanos() * 2 / 3;
+        return history.works.values().stream()
+                .anyMatch(quick -> quick.began.job().equals(Step.QUICK_JOB)
+                        && quick.began.nanos() < turnEndedNanos
+                        && quick.endNanos() > run.nanos()
+                        && isUndisturbed(quick));
+    }
+
+    private boolean isUndisturbed(Work work) {
+        return history.spans(Condition.FAULTS_KNOWN).stream().anyMatch(work::isWithin) && !isExcused(work);
+    }
+
+    /** The last third is judged, since a link that has suddenly become slow may be given up once. */
+    private void checkSlowLink(Event.Span span) {
+        long fromNanos = span.toNanos() - (span.toNanos() - span.fromNanos()) / 3;
+        boolean meetsGraveFault = history.spans(Condition.FAULT).stream()
+                .anyMatch(fault ->
+                        fault.fromNanos() < span.toNanos() && fault.toNanos() + RECONNECT_NANOS > span.fromNanos());
+        List<Event.Viewed> looks = history.views.stream()
+                .filter(view -> view.client().equals(span.target() + "/w")
+                        && view.fromNanos() > fromNanos
+                        && view.toNanos() < span.toNanos())
+                .toList();
+        if (!meetsGraveFault && !looks.isEmpty()) {
+            boolean advances = looks.stream().anyMatch(view -> view.freshNanos() > span.fromNanos());
+            verdict.check(
+                    Promise.SLOW_LINK,
+                    advances && commitsOfTarget(span) > 0,
+                    () -> span + ", its view advances: " + advances);
+        }
     }
 
     private void checkCutOff(Event.Span span) {
@@ -144,6 +203,12 @@ final class Service {
         }
         verdict.note("Longest time that a share went without a commit: " + gaps);
         verdict.note("Seconds in which the header passed between connections over 20 times: " + hotSeconds());
+        verdict.note("Moves that the cluster chose: "
+                + history.moves.stream().filter(move -> !move.ordered()).count()
+                + ". Moves under way as a fault struck: "
+                + history.moves.stream()
+                        .filter(move -> history.faultStrikes(move.fromNanos(), move.toNanos()))
+                        .count());
         var storm = history.spans(Condition.STORM).stream()
                 .mapToLong(this::commitsOfTarget)
                 .summaryStatistics();

@@ -4,11 +4,11 @@ import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Occasion;
 import dev.hawser.audit.record.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks how fresh views are, and that they only move forwards. */
@@ -23,7 +23,7 @@ final class Views {
         BiConsumer<String, Look> note = (client, look) ->
                 looks.computeIfAbsent(client, c -> new ArrayList<>()).add(look);
         for (Event.Viewed view : history.views) {
-            if (view.occasion() != Occasion.HELD) {
+            if (view.occasion() != Occasion.HELD && view.occasion() != Occasion.LAST_WHOLE) {
                 // A watcher's snapshots may lag behind its process's, so they are compared only with each other.
                 String client = view.client() + (view.occasion() == Occasion.WATCHED ? " watching" : "");
                 note.accept(client, new Look(view.fromNanos(), view.toNanos(), view.time()));
@@ -46,16 +46,23 @@ final class Views {
     }
 
     private static void checkFreshness(History history, Verdict verdict) {
-        List<Highest> confirmed = IntStream.range(0, Step.SHARES)
-                .mapToObj(share -> new Highest(history.commits.stream()
-                        .filter(work -> work.writesIn(share))
-                        .map(work -> Map.entry(work.confirmedNanos(), work.time()))))
-                .toList();
+        Map<Integer, List<Map.Entry<Long, Long>>> writes = new HashMap<>();
+        for (Work work : history.commits) {
+            work.lastRun().steps().stream()
+                    .filter(Step::writes)
+                    .map(Step::share)
+                    .distinct()
+                    .forEach(share -> writes.computeIfAbsent(share, s -> new ArrayList<>())
+                            .add(Map.entry(work.confirmedNanos(), work.time())));
+        }
+        Map<Integer, Highest> confirmed = new HashMap<>();
+        writes.forEach((share, times) -> confirmed.put(share, new Highest(times.stream())));
         for (Event.Viewed view : history.views) {
             // A share with a doubt says itself that it may lack a commit.
             long due = view.shares().stream()
                     .filter(share -> !view.doubted().contains(share))
-                    .mapToLong(share -> confirmed.get(share).before(view.freshNanos()))
+                    .flatMap(share -> Stream.ofNullable(confirmed.get(share)))
+                    .mapToLong(highest -> highest.before(view.freshNanos()))
                     .max()
                     .orElse(0);
             boolean opened = view.occasion() == Occasion.OPENED || view.occasion() == Occasion.FINAL;
@@ -71,7 +78,7 @@ final class Views {
     }
 
     /** The highest cluster time that was known before each moment. */
-    private static final class Highest {
+    static final class Highest {
         private final TreeMap<Long, Long> byNanos = new TreeMap<>();
 
         Highest(Stream<Map.Entry<Long, Long>> timesByNanos) {

@@ -3,6 +3,7 @@ package dev.hawser.audit.judge;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Step;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,9 @@ import java.util.stream.Collectors;
 final class Watchers {
     /** Half of the time for which a commit must be undecided before it is parked. Only then can it be late. */
     private static final long PARKED_MICROS = 1_000_000;
+
+    /** How long after a deletion its notice may reach a process whose view is fresh. */
+    private static final long NOTICE_NANOS = 250_000_000;
 
     private final History history;
     private final Model model;
@@ -77,7 +81,15 @@ final class Watchers {
                     .filter(work -> surelyChanges(work, before.shares()))
                     .forEach(work -> owed.add(work.id()));
             call.commits().forEach(commit -> checkTold(commit, before, call));
-            owed.removeIf(id -> call.catchUp() || told.contains(id));
+            // A share that has become unavailable brings its commits back in a catch-up.
+            Set<Integer> heard = new HashSet<>(call.view().shares());
+            if (keptUpWithDeletions(before, call)) {
+                call.deleted().stream().filter(before.shares()::contains).forEach(heard::add);
+            }
+            owed.removeIf(id -> call.catchUp() || told.contains(id) || !surelyChanges(history.work(id), heard));
+            if (!Collections.disjoint(before.unavailable(), call.view().shares())) {
+                verdict.check(Promise.RETURNS, call.catchUp(), () -> "A share came back without a catch-up: " + call);
+            }
             for (String id : List.copyOf(owed)) {
                 if (!doubts(call.view(), history.work(id))) {
                     owed.remove(id);
@@ -89,6 +101,15 @@ final class Watchers {
             }
             checkKeys(before, call);
         }
+    }
+
+    /** Only a watcher that keeps up is promised a deleted share's last commits. One that had two deletions waiting may not have. */
+    private boolean keptUpWithDeletions(Event.Viewed before, Event.Delivered call) {
+        return !call.deleted().isEmpty()
+                && history.deletions.stream()
+                        .filter(deletion -> deletion.toNanos() > before.freshNanos() - NOTICE_NANOS
+                                && deletion.fromNanos() < call.view().toNanos())
+                        .allMatch(deletion -> call.deleted().equals(Set.of(deletion.share())));
     }
 
     private void checkTold(Event.Told commit, Event.Viewed before, Event.Delivered call) {
@@ -137,7 +158,8 @@ final class Watchers {
                 && commit.visibleFrom() > commit.time()
                 && commit.visibleFrom() - work.lastRun().snapshotTime() > PARKED_MICROS
                 && snapshots.subMap(commit.time(), commit.visibleFrom()).values().stream()
-                        .allMatch(view -> doubts(view, work));
+                        .allMatch(view ->
+                                doubts(view, work) || view.shares().stream().noneMatch(work::writesIn));
     }
 
     /** An unavailable share counts as doubted, but excuses nothing if the commit changes a share that the view holds. */

@@ -32,6 +32,7 @@ public sealed interface Event {
      *
      * @param freshNanos it claims to hold all that was confirmed before this
      * @param doubted the shares in which some object was in doubt
+     * @param unavailable the open shares that it had left behind, which are not among {@code shares}
      */
     record Viewed(
             String client,
@@ -42,11 +43,23 @@ public sealed interface Event {
             long time,
             Set<Integer> shares,
             Set<Integer> doubted,
+            Set<Integer> unavailable,
             List<Step> steps)
             implements Event {}
 
-    /** A watcher was called. {@code changed} has slots as {@code share/key}. */
-    record Delivered(Viewed view, boolean catchUp, List<Told> commits, Set<String> changed) implements Event {}
+    /** A watcher was called. {@code changed} has slots as {@code share/key}, and {@code deleted} has shares. */
+    record Delivered(Viewed view, boolean catchUp, List<Told> commits, Set<String> changed, Set<Integer> deleted)
+            implements Event {}
+
+    /** The deletion of a share was first asked for at one moment, and confirmed at another. */
+    record Deleted(int share, long fromNanos, long toNanos) implements Event {}
+
+    /**
+     * A share was found in another group than before. The move was surely under way between the two moments.
+     *
+     * @param ordered whether the audit asked for it. If not, the cluster moved it to balance its load.
+     */
+    record Moved(String share, int from, int to, boolean ordered, long fromNanos, long toNanos) implements Event {}
 
     /** A process got no time on a processor, whether it was frozen or the machine was busy. */
     record Paused(String process, long fromNanos, long toNanos) implements Event {}
@@ -72,6 +85,8 @@ public sealed interface Event {
         LATEST,
         /** A snapshot that was taken long ago. */
         HELD,
+        /** What {@code lastWholeSnapshot} gave while a share was unavailable. */
+        LAST_WHOLE,
         OPENED,
         WATCHED,
         /** Opened after all clients had ended. */
@@ -90,9 +105,12 @@ public sealed interface Event {
         NO_MAJORITY,
         /** The only majority is of replicas that lag, and one that has lost its data. */
         FORGETFUL_MAJORITY,
+        /** Some groups have no majority, and others may have one. */
+        GROUPS_LOST,
         CLIENT_CUT_OFF,
         /** Its requests arrive, and the answers do not. */
         CLIENT_DEAF,
+        CLIENT_SLOW,
         PLANNED_CHANGE,
         /** All faults are over, and the target must commit again. */
         RECOVERY,
@@ -108,6 +126,14 @@ public sealed interface Event {
         ZONES,
         STOPS,
         LARGE_SHARE,
+        UNAVAILABLE,
+        RETURNS,
+        MOVES,
+        OLD_HANDLES,
+        AFTER,
+        OVERLOAD,
+        QUOTAS,
+        FULL_HEAP,
         SURVIVAL
     }
 }

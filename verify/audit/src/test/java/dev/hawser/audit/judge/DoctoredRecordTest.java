@@ -24,6 +24,11 @@ class DoctoredRecordTest {
     private static final Step TAKE_C0 = step(Verb.DELETE, "s0", "");
     private static final Step NOTE = step(Verb.PUT, "note", "seen@b");
     private static final Event.Told ON_TIME = new Event.Told("a", 20, 20, false);
+    private static final int SHIP = 100;
+    private static final Step VISIT = new Step(Verb.ADD, SHIP, Step.TALLY, "1");
+    private static final Event.Deleted SHIP_DELETED = new Event.Deleted(SHIP, nanos(4), nanos(5));
+    private static final Step IF_C0 = step(Verb.ONLY_IF, "s0", "C0@stock");
+    private static final Set<Integer> PORT = Set.of(0, 1, 2, 3, 4, 5);
     private static final long SETTLED = 2_000_030;
     private static final Event.Told LATE = new Event.Told("a", 20, SETTLED, true);
 
@@ -73,23 +78,25 @@ class DoctoredRecordTest {
     @Test
     void anUnavailableShareDoesNotExcuseSilenceAboutACommitInAShareThatIsHeld() {
         var lacksShare1 = new Event.Viewed(
-                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), Set.of(1), List.of());
+                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), Set.of(), Set.of(1), List.of());
         Story story = new Story()
                 .commit("a", 3, 10, 20, READ_C0, TAKE_C0, receipt(1, "a"))
-                .add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
-                .add(new Event.Delivered(lacksShare1, false, List.of(), Set.of("0/s0")));
+                .add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of(), Set.of()))
+                .add(new Event.Delivered(lacksShare1, false, List.of(), Set.of("0/s0"), Set.of()));
 
         assertThat(story.judge().broken()).contains(Promise.WATCHED_COMMITS);
     }
 
     @Test
     void aCommitThatWasTooQuickToBeParkedMayNotBeLateEvenIfNobodyLookedMeanwhile() {
-        Story story = taken().add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
+        Story story = taken().add(
+                        new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of(), Set.of()))
                 .add(new Event.Delivered(
                         view(Occasion.WATCHED, 9, 0, 30),
                         false,
                         List.of(new Event.Told("a", 20, 30, true)),
-                        Set.of("0/s0")));
+                        Set.of("0/s0"),
+                        Set.of()));
 
         assertThat(story.judge().broken()).containsExactly(Promise.LATE_COMMITS);
     }
@@ -153,6 +160,65 @@ class DoctoredRecordTest {
         assertThat(story.judge().broken()).contains(Promise.CUT_OFF_REFUSED);
     }
 
+    @Test
+    void aSaveMayBeTurnedDownOnlyIfItsObjectChanged() {
+        var turnedDown = new Event.Ended("b", nanos(4), Result.ABORTED, "GUARD_FAILED", 0, false, 0);
+
+        assertThat(new Story().begin("b", 3, 10, IF_C0).add(turnedDown).judge().broken())
+                .containsExactly(Promise.VERSIONS);
+        assertThat(new Story()
+                        .commit("a", 3, 10, 20, IF_C0, TAKE_C0)
+                        .begin("b", 3, 10, IF_C0)
+                        .add(turnedDown)
+                        .judge()
+                        .broken())
+                .isEmpty();
+    }
+
+    @Test
+    void aRunThatWasToldThatItHadLostMayNotCommit() {
+        assertThat(new Story()
+                        .commit("a", 3, 10, 20, step(Verb.LOST, "s0", ""))
+                        .judge()
+                        .broken())
+                .containsExactly(Promise.LONG_RUNNING);
+    }
+
+    @Test
+    void aShipMayNeitherLeaveWithoutAWordNorComeBackNorStayForEver() {
+        assertThat(watchedShip().call(6, 20, false, Set.of(0), Set.of()).judge().broken())
+                .containsExactly(Promise.TOLD_OF_DELETION);
+        assertThat(watchedShip()
+                        .call(6, 20, false, Set.of(0), Set.of(), SHIP)
+                        .call(7, 21, true, Set.of(0, SHIP), Set.of())
+                        .judge()
+                        .broken())
+                .containsExactly(Promise.TOLD_OF_DELETION);
+        assertThat(watchedShip().span(Condition.RECOVERY, 0, 9).judge().broken())
+                .containsExactly(Promise.TOLD_OF_DELETION);
+    }
+
+    @Test
+    void aWatcherHearsOfTheLastCommitsOfADeletedShareButNotOfAnUnavailableOne() {
+        assertThat(watchedShip()
+                        .commit("a", 3, 10, 20, VISIT)
+                        .call(6, 30, false, Set.of(0), Set.of(), SHIP)
+                        .judge()
+                        .broken())
+                .containsExactly(Promise.WATCHED_COMMITS);
+        assertThat(watchedShip()
+                        .commit("a", 3, 10, 20, VISIT)
+                        .call(6, 30, false, Set.of(0), Set.of(SHIP))
+                        .judge()
+                        .broken())
+                .isEmpty();
+    }
+
+    /** The watcher has seen a ship at time 10, which is deleted from second 4 to 5. */
+    private static Story watchedShip() {
+        return new Story().add(SHIP_DELETED).call(2, 10, true, Set.of(0, SHIP), Set.of());
+    }
+
     /** Takes C0 out of its slot from second 3 to 3.5, at time 20. */
     private static Story taken() {
         return new Story().commit("a", 3, 10, 20, READ_C0, TAKE_C0);
@@ -161,10 +227,11 @@ class DoctoredRecordTest {
     /** The watcher is called at time 25, when it has not heard of the commit at 20, and is told of that 2 s later. */
     private static Story toldAfterADoubt(Event.Told told, Set<Integer> doubted) {
         var meanwhile = new Event.Viewed(
-                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), doubted, List.of());
-        return taken().add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()))
-                .add(new Event.Delivered(meanwhile, false, List.of(), Set.of()))
-                .add(new Event.Delivered(view(Occasion.WATCHED, 9, 0, SETTLED), false, List.of(told), Set.of("0/s0")));
+                Story.CLIENT, Occasion.WATCHED, nanos(5), nanos(5), 0, 25, Set.of(0), doubted, Set.of(), List.of());
+        return taken().add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of(), Set.of()))
+                .add(new Event.Delivered(meanwhile, false, List.of(), Set.of(), Set.of()))
+                .add(new Event.Delivered(
+                        view(Occasion.WATCHED, 9, 0, SETTLED), false, List.of(told), Set.of("0/s0"), Set.of()));
     }
 
     /** The id x commits at time 20. Its use a signs in shares 0 and 1 and hears nothing, and its use b signs in share 2. */
@@ -254,8 +321,42 @@ class DoctoredRecordTest {
             case DEADLINE -> story.begin("a", 3, 10, TAKE_C0).end("a", doctored ? 16 : 13, Result.REFUSED);
             case FAILOVER -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.ONE_SERVER_LOST, 2, 5);
             case PLANNED_CHANGE -> (doctored ? tried(Result.REFUSED) : taken()).span(Condition.PLANNED_CHANGE, 2, 5);
-            case OPERATIONS, TWINS, ZONES, STOPS, LARGE_SHARE, SURVIVAL, LIMITS, RIGHTS ->
-                probed(Event.Topic.valueOf(promise.name()), doctored);
+            case VERSIONS -> taken().commit("b", 3, 10, doctored ? 25 : 15, IF_C0, NOTE);
+            case LONG_RUNNING ->
+                story.span(Condition.FAULTS_KNOWN, 2, 20)
+                        .job(Step.LONG_JOB, 3, doctored ? Result.ABORTED : Result.COMMITTED, 4);
+            case SLOW_HOLDERS ->
+                story.span(Condition.FAULTS_KNOWN, 2, 20)
+                        .job(Step.SLOW_JOB, 3, Result.COMMITTED, 6, 9)
+                        .job(Step.QUICK_JOB, 6.5, Result.ABORTED, doctored ? 9.5 : 7);
+            case DELETED -> story.add(SHIP_DELETED).commit("a", doctored ? 5.1 : 4.9, 10, 20, VISIT);
+            case TOLD_OF_DELETION -> watchedShip().call(doctored ? 3 : 6, 20, false, Set.of(0), Set.of(), SHIP);
+            case GOES_ON ->
+                story.span(Condition.GROUPS_LOST, 2, 20)
+                        .add(view(Occasion.LATEST, 9, 8, 10))
+                        .add(view(Occasion.LATEST, 10, doctored ? 1.9 : 9, 10, Set.of(0, 1, 2), Set.of(3, 4, 5)));
+            case LAST_WHOLE ->
+                story.add(view(Occasion.LATEST, 4, 0, 12, PORT, Set.of()))
+                        .add(view(Occasion.LAST_WHOLE, 5, 0, doctored ? 11 : 12, PORT, Set.of()));
+            case RETURNS ->
+                story.call(2, 10, true, Set.of(0), Set.of(1)).call(3, 20, !doctored, Set.of(0, 1), Set.of());
+            case SLOW_LINK ->
+                taken().span(Condition.CLIENT_SLOW, 2, 11).add(view(Occasion.LATEST, 9, doctored ? 1.9 : 7, 20));
+            case UNAVAILABLE,
+                    MOVES,
+                    OLD_HANDLES,
+                    AFTER,
+                    OVERLOAD,
+                    QUOTAS,
+                    FULL_HEAP,
+                    OPERATIONS,
+                    TWINS,
+                    ZONES,
+                    STOPS,
+                    LARGE_SHARE,
+                    SURVIVAL,
+                    LIMITS,
+                    RIGHTS -> probed(Event.Topic.valueOf(promise.name()), doctored);
         };
     }
 }

@@ -30,7 +30,52 @@ final class Story {
 
     static Event.Viewed view(Occasion occasion, double at, double freshAt, long time, Step... steps) {
         return new Event.Viewed(
-                CLIENT, occasion, nanos(at), nanos(at) + 1, nanos(freshAt), time, Set.of(0), Set.of(), List.of(steps));
+                CLIENT,
+                occasion,
+                nanos(at),
+                nanos(at) + 1,
+                nanos(freshAt),
+                time,
+                Set.of(0),
+                Set.of(),
+                Set.of(),
+                List.of(steps));
+    }
+
+    /** Returns a look at these shares, which claims to be fresh as of a moment. It reads nothing. */
+    static Event.Viewed view(
+            Occasion occasion, double at, double freshAt, long time, Set<Integer> shares, Set<Integer> unavailable) {
+        return new Event.Viewed(
+                CLIENT,
+                occasion,
+                nanos(at),
+                nanos(at) + 1,
+                nanos(freshAt),
+                time,
+                shares,
+                Set.of(),
+                unavailable,
+                List.of());
+    }
+
+    /** Calls the watcher, and tells it of no commit. */
+    Story call(
+            double at, long time, boolean catchUp, Set<Integer> shares, Set<Integer> unavailable, Integer... deleted) {
+        return add(new Event.Delivered(
+                view(Occasion.WATCHED, at, 0, time, shares, unavailable),
+                catchUp,
+                List.of(),
+                Set.of(),
+                Set.of(deleted)));
+    }
+
+    /** Records a job whose runs read nothing, and end at the given moments. It ends with the last. */
+    Story job(String job, double at, Result result, double... runs) {
+        add(new Event.Began(job, "c0/" + job, job, nanos(at), nanos(9), false));
+        for (double run : runs) {
+            add(new Event.Ran(job, job, nanos(run), 10, List.of()));
+        }
+        return add(new Event.Ended(job, nanos(runs[runs.length - 1] + 0.1), result, "", 10, false, 0));
     }
 
     Story add(Event event) {
@@ -63,8 +108,8 @@ final class Story {
 
     /** Calls the watcher first at time 10, and then at time 20. */
     Story watch(List<Event.Told> commits, Set<String> changed) {
-        add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of()));
-        return add(new Event.Delivered(view(Occasion.WATCHED, 9, 0, 20), false, commits, changed));
+        add(new Event.Delivered(view(Occasion.WATCHED, 2, 0, 10), true, List.of(), Set.of(), Set.of()));
+        return add(new Event.Delivered(view(Occasion.WATCHED, 9, 0, 20), false, commits, changed, Set.of()));
     }
 
     Verdict judge() {
