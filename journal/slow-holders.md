@@ -42,6 +42,14 @@ These are from three real servers on one busy machine, with 47 quick writers and
 
 The machine's load moved more than the rests cost, as the last column shows. I did not look into the first row, which compares all the changes since 0.2.0, the end of [polling](polling.md) among them. One run of `storm` made 1,040 commits a second, with a Jain's index of 1.000.
 
+### Writers in between
+
+The audit later saw healthy writers wait 5 to 10 s for a hot key, and some run out of time, while one process had a slow link. There were two causes, and each now has a story in `SlowHolderTest`.
+
+- A rest put off every ticket that asked for three times the shortest lease. So a writer that needed a few round trips queued with those that took a second, and waited out all their rests. On a busy machine any lease is now and then that long.
+  A rest now lets a ticket through that asks for under a third of the slow turn. The price is that quick writers beside two kinds of slow ones are sure of four ninths of the time, and not of two thirds.
+- In Java, a slow call that was put off kept its process's line for the key, so the quick calls of that process waited behind it. It now holds no line. The TypeScript client has always done that for a long transaction, but does not for one that is only slow.
+
 ## Long transactions
 
 To take a turn before the body has run, the client must know what to claim. Claiming each key as the body first reads it would restart the body for each one. A list of objects would need a public type for every

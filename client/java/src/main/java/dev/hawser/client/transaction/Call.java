@@ -278,7 +278,9 @@ final class Call {
             enter(Stage.AWAITING_TURN);
             turn.onLoss(submission(), target);
             askForTurn(target);
-            lines.holdOnly(target);
+            // A slow call may be put off for seconds, and the process's quick calls must not wait behind it.
+            boolean isSlow = turn.isLong() || timing.lastBodyMicros() > calls.tuning.slowRunMicros();
+            lines.holdOnly(isSlow ? null : target);
         } else {
             enter(Stage.IN_LINE);
             retries.joinLine(lines, target, submission());

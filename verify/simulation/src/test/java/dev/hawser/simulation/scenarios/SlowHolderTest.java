@@ -170,6 +170,40 @@ class SlowHolderTest {
         assertThat(crowd.commits() / seconds).isGreaterThan(calm / 2.0);
     }
 
+    /** A lease of a few round trips is slow beside the crowd's. On a busy machine, any writer's lease is now and then that long. */
+    @Test
+    void aWriterThatIsALittleSlowDoesNotWaitOutTheRestsOfVerySlowOnes() {
+        begin(12, 4);
+        var distant = new Writers(story, 1);
+        story.cluster.links().lengthen(distant.all.get(0).client.name(), Micros.ofMillis(20));
+        story.passMillis(1_000);
+        slow.all.forEach(this::repeatLongTransactions);
+        distant.repeat("distant", (writer, tx) -> rewrite(writer, tx, false));
+
+        story.passMillis(25_000);
+        distant.finish();
+
+        assertThat(distant.longestWaitMillis()).as("one long turn, and its own").isLessThan(1_500);
+        assertThat(slow.fewestCommits()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowCallThatWaitsOutARestDoesNotHoldUpTheQuickCallsOfItsProcess(boolean saysThatItIsLong) {
+        begin(12, 3);
+        slow.all.subList(1, 3).forEach(this::repeatLongTransactions);
+        story.passMillis(1_300);
+        var slowCall = start(saysThatItIsLong ? longBy(planner) : REPLAN, tx -> {
+            rewrite(planner, tx, false);
+            planner.thinkMillis(400);
+        });
+        story.passMillis(600);
+
+        story.cluster.await(start(TransactionOptions.DEFAULT, tx -> rewrite(planner, tx, false)), Micros.ofMillis(500), "the quick call commits");
+
+        assertThat(slowCall).isNotDone();
+    }
+
     @Test
     void theStatusNamesASlowHolderWhileItLasts() {
         begin(12, 1);
@@ -217,6 +251,17 @@ class SlowHolderTest {
 
     private CompletableFuture<? extends Outcome<?>> start(TransactionOptions options, Consumer<Transaction> body) {
         return planner.client.hawser().runAsync(options, body);
+    }
+
+    private static TransactionOptions longBy(Writer writer) {
+        return REPLAN.longRunning(Duration.ofSeconds(1), tx -> rewrite(writer, tx, false));
+    }
+
+    private void repeatLongTransactions(Writer writer) {
+        writer.repeat(longBy(writer), tx -> {
+            rewrite(writer, tx, false);
+            writer.thinkMillis(1_000);
+        });
     }
 
     private void keepTrying(Writer writer) {

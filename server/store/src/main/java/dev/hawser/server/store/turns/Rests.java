@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * over. So the oldest slow ticket is served after each rest, and none starves.
  *
  * <p>Slow and quick are relative, so nothing rests among writers that are all alike, however distant. A ticket is judged by the lease
- * that it asked for. That cannot be understated, since a turn ends with its lease.
+ * that it asked for. That cannot be understated, since a turn ends with its lease. A ticket that lies far from both, the quick and the
+ * slow turn, is served during the rest. If its turn is slow too it begins a shorter rest of its own, so rests inside rests soon end.
  */
 final class Rests {
 
@@ -59,7 +60,7 @@ final class Rests {
         }
         for (Claim claim : ticket.claims()) {
             ClaimTable.Held<Rest> resting =
-                    restingKeys.find(claim, held -> isSlow(ticket, held.holder().quickLeaseMicros));
+                    restingKeys.find(claim, held -> isMeantFor(held.holder(), ticket));
             if (resting != null) {
                 ticket.rest = resting.holder();
                 ticket.rest.putOff.add(ticket);
@@ -140,6 +141,12 @@ final class Rests {
         long quickLeaseMicros = quick.stream().mapToLong(Rests::leaseOf).min().orElseThrow();
         long endsAtMicros = nowMicros + settings.restFactor() * heldMicros;
         return new Rest(restsBegun, cause, List.copyOf(wanted), quickLeaseMicros, nowMicros, endsAtMicros);
+    }
+
+    /** A rest makes up for a slow turn, so it does not stop those who are quick beside that turn, even if others are quicker still. */
+    private boolean isMeantFor(Rest rest, Ticket ticket) {
+        return isSlow(ticket, rest.quickLeaseMicros)
+                && settings.slowTurnFactor() * leaseOf(ticket) >= rest.cause.heldMicros();
     }
 
     private boolean isSlow(Ticket ticket, long otherLeaseMicros) {
