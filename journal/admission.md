@@ -137,3 +137,6 @@ In `HotKeyBacklogTest` the stores are away for 8 s. Once all processes are back,
 | **Refusing until the lines have been quick for 2 s, and for 6.5 s at most** | 266 ms | 630 |
 
 The fixed time failed because processes came back over more than a second, and the first stopped refusing while the cluster was still slow.
+
+At first a process's own cut-off counted as an outage too. The audit showed that such a process then refused calls on a hot key for the whole 6.5 s, in a cluster that had no backlog. It now takes a gateway's word that something is down.
+So when the gateways die with the stores, and are only back after them, nothing is shed.

@@ -224,6 +224,28 @@ test('a share in which ever more calls await turns refuses them in good time', a
   expect(outcomes[0]).toMatchObject({ reason: 'overloaded' });
 });
 
+test('a process that was only cut off refuses no call that waits for a turn', async () => {
+  const { gateway, outcomes, rewrite } = await standingView();
+  for (let left = 6000; left > 0; left -= STEP_MS) {
+    if (left % 1000 === 0) rewrite('meanwhile');
+    await vi.advanceTimersByTimeAsync(STEP_MS);
+  }
+  await gateway.welcome();
+  await gateway.endFrame(200);
+  await gateway.pulse();
+  await vi.advanceTimersByTimeAsync(STEP_MS);
+  outcomes.length = 0;
+
+  for (const key of ['a', 'b', 'c']) await gateway.deny(rewrite(key), key, 7);
+  for (let time = 201; time < 201 + 600 / STEP_MS; time++) {
+    await gateway.endFrame(time);
+    await gateway.pulse();
+    await vi.advanceTimersByTimeAsync(STEP_MS);
+  }
+
+  expect(outcomes).toEqual([]);
+});
+
 test('just after an outage only one call of a share waits for a turn, and later several do again', async () => {
   const { gateway, outcomes, rewrite } = await standingView();
   let time = 200;

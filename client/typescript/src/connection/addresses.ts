@@ -32,6 +32,10 @@ export class Addresses {
     return this.#isRanked && this.#refusals >= REFUSALS_IN_AN_OUTAGE;
   }
 
+  get hasBeenRefused(): boolean {
+    return this.#refusals > 0;
+  }
+
   next(): string {
     return this.#urls[this.#next++ % this.#urls.length]!;
   }

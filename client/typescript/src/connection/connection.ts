@@ -97,6 +97,11 @@ export class Connection {
     return this.isAnswering || (this.state === 'disconnected' && !this.isUp && this.#waking.isRecent);
   }
 
+  /** Whether a gateway has sent the process away since its last welcome. Mere silence may be the process's own network. */
+  get wasSentAway(): boolean {
+    return this.#addresses.hasBeenRefused;
+  }
+
   /** The shares of which the gateway last said that it cannot reach their groups. */
   get unavailable(): ReadonlySet<number> {
     return this.#unavailable;

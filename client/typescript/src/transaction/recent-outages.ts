@@ -1,7 +1,7 @@
 import type { Connection } from '../connection/connection.js';
 import { TUNING } from '../tuning.js';
 
-/** Stands for all shares, when no gateway answers. No share has this id. */
+/** Stands for all shares, when the gateways send the process away. No share has this id. */
 const ALL_SHARES = 0;
 
 /**
@@ -9,7 +9,8 @@ const ALL_SHARES = 0;
  *
  * A group that has just come back is slow, and a hot key has little capacity to spare. What queued for it in those seconds would
  * take five times as long to work off, and every new call would wait behind it. The application has been handling refusals until a
- * moment ago, so the lines of such a share keep their first call, and no other that has to wait for long.
+ * moment ago, so the lines of such a share keep their first call, and no other that has to wait for long. A process that
+ * was only cut off comes back to a cluster that has no backlog, so that is no outage.
  */
 export class RecentOutages {
   readonly #byShare = new Map<number, { fromMs: number; untilMs: number; lastRefusalMs: number }>();
@@ -28,7 +29,7 @@ export class RecentOutages {
    */
   review(connection: Connection, viewStandsStill: boolean): void {
     const nowMs = performance.now();
-    if (!connection.takesCommits) this.#prolong(ALL_SHARES, nowMs);
+    if (!connection.takesCommits && connection.wasSentAway) this.#prolong(ALL_SHARES, nowMs);
     for (const share of connection.unavailable) this.#prolong(share, nowMs);
     for (const [share, { fromMs, untilMs, lastRefusalMs }] of this.#byShare) {
       const isOver =

@@ -102,6 +102,10 @@ final class AddressBook {
         refusals++;
     }
 
+    boolean hasBeenRefused() {
+        return refusals > 0;
+    }
+
     /**
      * Tells whether so many gateways have sent the process away that the trouble must be the cluster's. When that ends, the process would
      * be at whichever address it had got to, and every gateway would have to copy every share. So it only asks them, until one welcomes it.

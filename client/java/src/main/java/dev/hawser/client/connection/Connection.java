@@ -89,6 +89,11 @@ public final class Connection {
         return isAnswering() || (state() == ConnectionState.DISCONNECTED && !isUp() && health.hasJustWoken());
     }
 
+    /** Tells whether a gateway has sent the process away since its last welcome. Mere silence may be the process's own network. */
+    public boolean wasSentAway() {
+        return addresses().hasBeenRefused();
+    }
+
     /** Tells whether there is a session to send on. */
     public boolean isUp() {
         return session != null && session.isWelcomed();

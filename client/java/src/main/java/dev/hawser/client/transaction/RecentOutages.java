@@ -10,10 +10,11 @@ import java.util.Map;
  *
  * <p>A group that has just come back is slow, and a hot key has little capacity to spare. What queued for it in those seconds would
  * take five times as long to work off, and every new call would wait behind it. The application has been handling refusals until a
- * moment ago, so the {@link Lines} of such a share keep their first call, and no other that has to wait for long.
+ * moment ago, so the {@link Lines} of such a share keep their first call, and no other that has to wait for long. A process that
+ * was only cut off comes back to a cluster that has no backlog, so that is no outage.
  */
 final class RecentOutages {
-    /** Stands for all shares, when no gateway answers. No share has this id. */
+    /** Stands for all shares, when the gateways send the process away. No share has this id. */
     private static final int ALL_SHARES = 0;
 
     private static final class Outage {
@@ -55,7 +56,7 @@ final class RecentOutages {
             return;
         }
         reviewedAtMicros = nowMicros;
-        if (!connection.takesCommits()) {
+        if (!connection.takesCommits() && connection.wasSentAway()) {
             prolong(ALL_SHARES, nowMicros);
         }
         connection.unavailable().forEach(share -> prolong(share, nowMicros));

@@ -13,6 +13,7 @@ import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Weather;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +81,24 @@ class HotKeyBacklogTest {
         story.cluster.network().setWeather(USUAL);
         calls.addAll(offer(10));
         story.passMillis(10_000);
+
+        assertThat(calls).allMatch(Call::hasCommitted);
+    }
+
+    @Test
+    void aProcessThatAloneWasCutOffIsRefusedNothingOnceItIsBack() {
+        story.cluster.network().setWeather(USUAL);
+        offer(15);
+        Writer away = crowd.all.get(0);
+        Runnable mend = story.cluster.network().partition(away.client.name()::equals, SimulatedServer::isServer);
+        offer(8);
+        mend.run();
+        while (away.client.hawser().state() != ConnectionState.CONNECTED) {
+            offer(1);
+        }
+
+        List<Call> calls = Stream.generate(() -> start(away, "key1")).limit(20).toList();
+        offer(10);
 
         assertThat(calls).allMatch(Call::hasCommitted);
     }

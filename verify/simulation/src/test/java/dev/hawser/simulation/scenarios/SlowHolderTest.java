@@ -199,7 +199,10 @@ class SlowHolderTest {
         });
         story.passMillis(600);
 
-        story.cluster.await(start(TransactionOptions.DEFAULT, tx -> rewrite(planner, tx, false)), Micros.ofMillis(500), "the quick call commits");
+        story.cluster.await(
+                start(TransactionOptions.DEFAULT, tx -> rewrite(planner, tx, false)),
+                Micros.ofMillis(500),
+                "the quick call commits");
 
         assertThat(slowCall).isNotDone();
     }

@@ -59,8 +59,7 @@ final class Rests {
             return false;
         }
         for (Claim claim : ticket.claims()) {
-            ClaimTable.Held<Rest> resting =
-                    restingKeys.find(claim, held -> isMeantFor(held.holder(), ticket));
+            ClaimTable.Held<Rest> resting = restingKeys.find(claim, held -> isMeantFor(held.holder(), ticket));
             if (resting != null) {
                 ticket.rest = resting.holder();
                 ticket.rest.putOff.add(ticket);
