@@ -21,15 +21,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** A workload's shares, as one process loads and audits them. It holds only a few at a time. */
+/** A workload's shares, as a few clients load and audit them. Each holds only a few at a time. */
 public final class Dataset {
     private static final int SHARES_AT_ONCE = 8;
 
-    /** A larger port has more groups to keep busy. */
-    private static final int MAX_BATCHES = 50;
-
-    /** More would only queue their large commits at the same leaders. */
-    private static final int MAX_LOADERS = 5;
+    /** More clients than one for so many shares would only queue at the same leaders. */
+    private static final int SHARES_PER_CLIENT = 80;
 
     private static final Duration DEADLINE = Duration.ofMinutes(2);
 
@@ -73,7 +70,7 @@ public final class Dataset {
 
     /** Loads what falls to one part of a run. One client alone would keep all the machines waiting for minutes. */
     void loadSlice(int part, int parts) {
-        int loaders = Math.min(parts, MAX_LOADERS);
+        int loaders = Math.min(parts, usefulClients());
         if (part >= loaders) {
             return;
         }
@@ -83,7 +80,7 @@ public final class Dataset {
         } else {
             awaitShares();
         }
-        inBatches(part, loaders, (numbers, shares) -> {
+        inBatches(hawser, part, loaders, (numbers, shares) -> {
             List<CompletableFuture<? extends Outcome<?>>> loads = new ArrayList<>();
             for (int i = 0; i < shares.size(); i++) {
                 int share = numbers.get(i);
@@ -105,32 +102,44 @@ public final class Dataset {
     }
 
     /** Checks fresh copies of all shares while nobody writes, and returns the sum of each one's tallies. */
-    Map<Integer, Long> audit(Measurements findings) {
+    Map<Integer, Long> audit(Access access, Measurements findings) {
         var census = new Census();
         Map<Integer, Long> tallies = new ConcurrentHashMap<>();
-        inBatches(0, 1, (numbers, shares) -> {
-            Snapshot view = hawser.snapshot();
-            for (int i = 0; i < shares.size(); i++) {
-                Contents contents = Contents.read(numbers.get(i), Holdings.of(shares.get(i)), view);
-                census.add(contents);
-                tallies.put(numbers.get(i), contents.tally());
-                findings.evidence.onFinalCopy(numbers.get(i), contents.digest());
+        int readers = Math.min(Runtime.getRuntime().availableProcessors(), usefulClients());
+        AtOnce.map(IntStream.range(0, readers).boxed().toList(), reader -> {
+            try (Hawser client = connect(access)) {
+                inBatches(client, reader, readers, (numbers, shares) -> {
+                    Snapshot view = client.snapshot();
+                    for (int i = 0; i < shares.size(); i++) {
+                        Contents contents = Contents.read(numbers.get(i), Holdings.of(shares.get(i)), view);
+                        synchronized (census) {
+                            census.add(contents);
+                        }
+                        tallies.put(numbers.get(i), contents.tally());
+                        findings.evidence.onFinalCopy(numbers.get(i), contents.digest());
+                    }
+                });
             }
+            return reader;
         });
         census.fault(names.size(), workload.containers())
                 .ifPresent(fault -> findings.violations.report("in the audit of all shares, " + fault));
         return tallies;
     }
 
+    private int usefulClients() {
+        return (names.size() + SHARES_PER_CLIENT - 1) / SHARES_PER_CLIENT;
+    }
+
     /** Neighbours tend to be in one group, so a batch takes shares that lie far apart, and all groups work at once. */
-    private void inBatches(int first, int step, BiConsumer<List<Integer>, List<Share>> user) {
-        int batches = Math.min(MAX_BATCHES, (names.size() + SHARES_AT_ONCE - 1) / SHARES_AT_ONCE);
+    private void inBatches(Hawser client, int first, int step, BiConsumer<List<Integer>, List<Share>> user) {
+        int batches = (names.size() + SHARES_AT_ONCE - 1) / SHARES_AT_ONCE;
         for (int batch = first; batch < batches; batch += step) {
             List<Integer> numbers = IntStream.iterate(
                             batch, number -> number < names.size(), number -> number + batches)
                     .boxed()
                     .toList();
-            List<Share> shares = hawser.open(numbers.stream().map(names::get).toList());
+            List<Share> shares = client.open(numbers.stream().map(names::get).toList());
             user.accept(numbers, shares);
             shares.forEach(Share::close);
         }

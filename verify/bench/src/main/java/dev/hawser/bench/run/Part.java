@@ -164,7 +164,7 @@ public final class Part {
             }
         }
         if (isFirst()) {
-            measurements.evidence.onAudited(talliesBefore, dataset.audit(measurements));
+            measurements.evidence.onAudited(talliesBefore, dataset.audit(access, measurements));
         }
         meet.accept(Stage.FINISHED);
     }
@@ -203,7 +203,7 @@ public final class Part {
         }
         audience.onNews("The data is there from an earlier run, and is audited instead");
         var earlier = new Measurements();
-        Map<Integer, Long> tallies = dataset.audit(earlier);
+        Map<Integer, Long> tallies = dataset.audit(access, earlier);
         measurements.violations.add(earlier.violations);
         return tallies;
     }
