@@ -276,7 +276,9 @@ export class Connection {
       this.#addresses.onWelcomed();
       this.#failures.clear();
       session.isWelcomed = true;
-      if (this.urls.length > 1) this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
+      this.#nameAddresses();
+    } else if (message.kind === 'gateways') {
+      this.#nameAddresses();
     } else if (message.kind === 'closing') {
       this.#chooser.onNotice(session);
     } else if (message.kind === 'referral') {
@@ -295,6 +297,11 @@ export class Connection {
     const stateChanged = this.#updateState();
     this.listener.onMessage(message);
     if (stateChanged) this.listener.onTick();
+  }
+
+  /** A gateway keeps only those of the given addresses that it knows, so it is told them again when it knows of more. */
+  #nameAddresses(): void {
+    if (this.urls.length > 1) this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
   }
 
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {

@@ -293,7 +293,7 @@ public final class Connection {
         } else if (message instanceof ToProcess.Fallbacks fallbacks) {
             addresses().rank(fallbacks.gateways(), from.address());
         } else if (message instanceof ToProcess.Gateways gateways) {
-            learn(gateways.addresses());
+            onGateways(from, gateways.addresses());
         } else if (message instanceof ToProcess.Pulse pulse) {
             probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
@@ -314,18 +314,19 @@ public final class Connection {
         cluster = welcome.cluster();
         addresses().onWelcomed();
         failures.onWelcomed();
-        learn(welcome.gateways());
-        if (!settings.addresses().equals(List.of(from.address()))) {
-            send(new ToGateway.MayMove(settings.addresses()));
-        }
+        onGateways(from, welcome.gateways());
         probe();
         health.review();
         listener.onWelcome(welcome);
     }
 
-    private void learn(List<String> gateways) {
+    /** A gateway keeps only those of the given addresses that it knows, so it is told them again when it knows of more. */
+    private void onGateways(Session from, List<String> gateways) {
         if (settings.learnsGateways()) {
             addresses().learn(gateways);
+        }
+        if (!settings.addresses().equals(List.of(from.address()))) {
+            send(new ToGateway.MayMove(settings.addresses()));
         }
     }
 

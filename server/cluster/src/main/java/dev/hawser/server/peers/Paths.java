@@ -46,6 +46,7 @@ public final class Paths implements Mesh {
     private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
     private final List<IntConsumer> leaderListeners = new CopyOnWriteArrayList<>();
     private volatile Map<Integer, Integer> viaByServer = Map.of();
+    private volatile List<Integer> inTouch = List.of();
 
     /**
      * A group's leader as last heard from.
@@ -199,6 +200,11 @@ public final class Paths implements Mesh {
         return ifUp(server) != null;
     }
 
+    /** Returns the servers that this one hears and is heard by. They reach no leader that it cannot reach by way of them. */
+    public List<Integer> inTouch() {
+        return inTouch;
+    }
+
     public boolean takesReplicas(int server) {
         Heard heard = ifUp(server);
         return heard != null && heard.heartbeat().takesReplicas();
@@ -300,6 +306,7 @@ public final class Paths implements Mesh {
             }
         }
         viaByServer = ways;
+        inTouch = those(others, peer -> !peer.isUnheard() && !peer.misses(self()));
         return new ToServer.Gaps(those(others, Peer::isUnheard), those(others, peer -> peer.misses(self())));
     }
 

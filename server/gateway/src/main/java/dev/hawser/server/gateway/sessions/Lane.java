@@ -29,8 +29,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
 public final class Lane {
@@ -177,16 +180,26 @@ public final class Lane {
         services.turns().tick();
         services.resolver().tick();
         services.origins().tick();
-        boolean inTouch = services.routes().hub().isInTouch();
         for (Connection connection : List.copyOf(connections.values())) {
             connection.tick(tickMicros);
-            Session session = connection.session();
-            if (!inTouch && session != null && !session.isOperators()) {
-                connection.dismiss(Reception.CUT_OFF);
-            }
+        }
+        if (!services.routes().hub().isInTouch()) {
+            sendProcessesElsewhere();
         }
         if (services.reception().isDraining()) {
             drain();
+        }
+    }
+
+    private void sendProcessesElsewhere() {
+        Set<String> noBetterOff = Stream.concat(Stream.of(courier.self()), paths.inTouch().stream())
+                .map(services.catalog()::gatewayOn)
+                .collect(Collectors.toSet());
+        for (Connection connection : List.copyOf(connections.values())) {
+            Session session = connection.session();
+            if (session != null && !session.staysWhileCutOffWith(noBetterOff)) {
+                connection.dismiss(Reception.CUT_OFF);
+            }
         }
     }
 

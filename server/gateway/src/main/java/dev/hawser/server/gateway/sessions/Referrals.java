@@ -92,6 +92,7 @@ final class Referrals {
         private final Consumer<ToProcess> send;
         private final List<Runnable> heldOpens = new ArrayList<>();
         private Set<String> usable = Set.of();
+        private boolean knowsAllAddresses;
         private Footprint footprint = new Footprint(0, 0, 1);
         private int shareCount;
         private final boolean leansLeft = sessions.size() % 2 == 0;
@@ -112,6 +113,12 @@ final class Referrals {
         void onMayMove(List<String> addresses) {
             usable = Set.copyOf(
                     catalog.gateways().stream().filter(addresses::contains).toList());
+            knowsAllAddresses = !usable.isEmpty() && usable.containsAll(addresses);
+        }
+
+        /** Tells whether the process has said which addresses it was given, and they are all among these. */
+        boolean hasNoGatewayBut(Set<String> gateways) {
+            return knowsAllAddresses && gateways.containsAll(usable);
         }
 
         /** Lets shares join the session, unless they are its first and the process would be better off with them elsewhere. */
@@ -154,7 +161,7 @@ final class Referrals {
 
         /** A process that has notice finds its next gateway by itself, and one that holds an open must not wait for that. */
         void onNotice() {
-            usable = Set.of();
+            onMayMove(List.of());
             onStay();
         }
 

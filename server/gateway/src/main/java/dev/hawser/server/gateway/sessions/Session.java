@@ -20,6 +20,7 @@ import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.turns.TurnTaker;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -220,8 +221,12 @@ final class Session implements Caller {
         return leaving || (shortcut && services.reception().isDraining());
     }
 
-    boolean isOperators() {
-        return operators;
+    /**
+     * Tells whether the session outlasts its gateway's loss of all groups, given the gateways that are no better off. If the process
+     * has no others, it would only dial them in turn. The handshakes of all processes then starve the stores as they come back.
+     */
+    boolean staysWhileCutOffWith(Set<String> gateways) {
+        return operators || referrals.hasNoGatewayBut(gateways);
     }
 
     FrameStream frames() {
