@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
+      <artifactId>hawser-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
       <artifactId>hawser-client</artifactId>
     </dependency>
     <dependency>

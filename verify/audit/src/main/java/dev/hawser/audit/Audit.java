@@ -1,5 +1,6 @@
 package dev.hawser.audit;
 
+import dev.hawser.audit.client.Archivist;
 import dev.hawser.audit.client.Cue;
 import dev.hawser.audit.client.Endpoint;
 import dev.hawser.audit.client.Flood;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One run: stocks a port, lets clients work in it through faults, settles up, and leaves a record in a folder. */
 final class Audit {
@@ -42,6 +44,8 @@ final class Audit {
      * @param faults the kinds of server fault to go through, again and again in random orders, until the duration is over
      * @param rush whether the clients keep one object hot throughout, and may take shortcuts
      * @param moves whether shares are moved between groups throughout
+     * @param backups whether backups are taken throughout, and restored afterwards
+     * @param typeScript the library that every second client uses, if not all use Java's
      * @param stormWriters how many connections write the hot object afterwards. If any do, an overload follows.
      * @param patience how long the cluster may take over anything once faults have ended
      */
@@ -53,6 +57,8 @@ final class Audit {
             boolean replacesServer,
             boolean rush,
             boolean moves,
+            boolean backups,
+            @Nullable Path typeScript,
             int stormWriters,
             Duration patience) {}
 
@@ -118,6 +124,8 @@ final class Audit {
                     evidence,
                     new Random(dice.nextLong()),
                     settings.patience);
+            Archivist archivist = new Archivist(endpoint, folder.resolve("backups"), recorder, cue, settings.patience);
+            Runnable inflict = () -> evidence.during(Condition.FAULTS_KNOWN, "from now on", () -> inflictAll(faults));
             try (Consoles consoles = consoles(proxied)) {
                 work(consoles, endpoint, clientFaults(consoles, network, founders), () -> {
                     Mover mover = new Mover(
@@ -128,7 +136,11 @@ final class Audit {
                             new Random(settings.seed),
                             settings.patience);
                     try (mover) {
-                        evidence.during(Condition.FAULTS_KNOWN, "from now on", () -> inflictAll(faults));
+                        if (settings.backups) {
+                            archivist.backUpDuring(inflict, new Random(settings.seed));
+                        } else {
+                            inflict.run();
+                        }
                     }
                 });
             }
@@ -137,6 +149,10 @@ final class Audit {
             }
             settle(master, endpoint);
             faults.countSurvivors();
+            if (settings.backups) {
+                evidence.say("restoring the backups");
+                archivist.restoreAll();
+            }
         }
         if (layout.secured()) {
             evidence.say("using up the sessions and the memory of a second cluster");
@@ -145,7 +161,8 @@ final class Audit {
     }
 
     private Consoles consoles(Function<Node, Endpoint> endpoints) {
-        return new Consoles(endpoints, folder, evidence, new Random(dice.nextLong()), settings.rush);
+        return new Consoles(
+                endpoints, folder, evidence, new Random(dice.nextLong()), settings.rush, settings.typeScript);
     }
 
     private List<Runnable> clientFaults(Consoles consoles, Network network, List<ServerProcess> servers) {

@@ -68,6 +68,18 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--moves", description = "Keeps moving the local cluster's shares between groups.")
     private boolean moves;
 
+    @Option(
+            names = "--backups",
+            description = "Keeps backing the local cluster up, and restores each backup afterwards.")
+    private boolean backups;
+
+    @Option(
+            names = "--typescript",
+            paramLabel = "FOLDER",
+            description =
+                    "Runs every second client in Node, with the built library in this folder, such as client/typescript.")
+    private @Nullable Path typeScript;
+
     @Option(names = "--replicas", description = "Replicas of each group of the local cluster: 3 or 5.")
     private int replicas = 3;
 
@@ -137,7 +149,17 @@ public final class AuditCommand implements Callable<Integer> {
         // In a rush, clients would find their own way to a new server, which no cut could close.
         boolean replacesServer = !rush;
         var settings = new Audit.Settings(
-                seed, duration, clients, faults, replacesServer, rush, moves, stormWriters, patience);
+                seed,
+                duration,
+                clients,
+                faults,
+                replacesServer,
+                rush,
+                moves,
+                backups,
+                typeScript,
+                stormWriters,
+                patience);
         Path folder = keep == null ? Folders.createTemporary() : Files.createDirectories(keep.toAbsolutePath());
         out.println("Recording in " + folder);
         try (Recorder recorder = new Recorder(folder, "master")) {

@@ -39,6 +39,8 @@ class AuditTest {
                 false,
                 false,
                 false,
+                false,
+                null,
                 0,
                 Duration.ofMinutes(2));
         StringWriter diary = new StringWriter();

@@ -8,14 +8,17 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
-/** A program in a small JVM of its own, which is spoken to in lines, and can be frozen or killed. */
+/** A program in a process of its own, which is spoken to in lines, and can be frozen or killed. */
 public final class ClientProcess {
     private final Process process;
 
     /** Starts the program. Many of them must start quickly and share one machine with the servers. */
     public ClientProcess(ChildJvm program) {
-        process = program.jvmOptions("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
-                .start();
+        this(program.jvmOptions("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1").start());
+    }
+
+    public ClientProcess(Process process) {
+        this.process = process;
     }
 
     public boolean isAlive() {

@@ -72,6 +72,12 @@ public record Endpoint(
         return hostsFile == null ? List.of() : List.of("-Djdk.net.hosts.file=" + hostsFile);
     }
 
+    /** Returns the options with which the {@code hawser} command gets in. */
+    List<String> toCommandOptions() {
+        String connect = "--connect=" + addresses;
+        return trust == null ? List.of(connect) : List.of(connect, "--trust=" + trust, "--token-file=" + tokenFile);
+    }
+
     List<String> toArguments() {
         return List.of(
                 addresses,

@@ -63,6 +63,22 @@ final class Onlooker {
         return blocks;
     }
 
+    /** Records a restored cluster's state under the time of its backup, which claims all that was confirmed before it was asked for. */
+    void lookAtRestored(List<Block> blocks, long askedNanos, long time) {
+        Event.Viewed view = read(hawser.snapshot(), blocks, Occasion.RESTORED, askedNanos, askedNanos);
+        recorder.add(new Event.Viewed(
+                client,
+                view.occasion(),
+                view.fromNanos(),
+                view.toNanos(),
+                view.freshNanos(),
+                time,
+                view.shares(),
+                view.doubted(),
+                view.unavailable(),
+                view.steps()));
+    }
+
     /** Waits for the shares that are unavailable. Call it once all faults are over. */
     void awaitReturns(Duration patience) {
         Waits.until(patience, () -> hawser.snapshot().unavailableShares().isEmpty());

@@ -77,7 +77,7 @@ final class Pilot {
     }
 
     /** Returns nothing for a block of the port, or for a ship that has yet to get its number. */
-    private static Optional<Block> asShip(Share share, Snapshot snapshot) {
+    static Optional<Block> asShip(Share share, Snapshot snapshot) {
         return Optional.ofNullable(Block.of(0, share).slots().get(snapshot, Block.NUMBER))
                 .map(box -> Block.of(Integer.parseInt(box.container()), share));
     }

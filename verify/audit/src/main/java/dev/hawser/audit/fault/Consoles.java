@@ -2,6 +2,7 @@ package dev.hawser.audit.fault;
 
 import dev.hawser.audit.client.Console;
 import dev.hawser.audit.client.Endpoint;
+import dev.hawser.audit.client.NodeConsole;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Condition;
 import dev.hawser.audit.record.Event.Topic;
@@ -17,6 +18,7 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The client processes, and their faults. */
 public final class Consoles implements AutoCloseable {
@@ -27,21 +29,29 @@ public final class Consoles implements AutoCloseable {
     private final Evidence evidence;
     private final Random dice;
     private final boolean rush;
+    private final @Nullable Path typeScript;
     private final List<Running> running = new CopyOnWriteArrayList<>();
     private int started;
 
-    /** {@code endpoints} gives each process its way to the cluster. */
-    public Consoles(Function<Node, Endpoint> endpoints, Path folder, Evidence evidence, Random dice, boolean rush) {
+    /** {@code endpoints} gives each process its way to the cluster. With a {@code typeScript} library, every second process uses that. */
+    public Consoles(
+            Function<Node, Endpoint> endpoints,
+            Path folder,
+            Evidence evidence,
+            Random dice,
+            boolean rush,
+            @Nullable Path typeScript) {
         this.endpoints = endpoints;
         this.folder = folder;
         this.evidence = evidence;
         this.dice = dice;
         this.rush = rush;
+        this.typeScript = typeScript;
     }
 
     /** Starts processes, and waits until they are at work. */
     public void start(int count, Duration patience) {
-        IntStream.range(0, count).forEach(n -> running.add(startOne()));
+        IntStream.range(0, count).forEach(n -> running.add(startOne(n)));
         long startNanos = System.nanoTime();
         while (!running.stream().allMatch(console -> console.process.hasPrinted())) {
             if (System.nanoTime() - startNanos > patience.toNanos()) {
@@ -57,7 +67,7 @@ public final class Consoles implements AutoCloseable {
         evidence.say("killing " + victim.name);
         noteSurvival(victim, victim.process.isAlive());
         victim.process.kill();
-        running.set(index, startOne());
+        running.set(index, startOne(index));
     }
 
     /** Some freezes outlast the session of a silent client. */
@@ -128,8 +138,15 @@ public final class Consoles implements AutoCloseable {
         return running.get(dice.nextInt(running.size()));
     }
 
-    private Running startOne() {
+    private Running startOne(int place) {
         Node node = Node.client(started++);
+        if (typeScript != null && place % 2 == 1) {
+            String name = Event.TYPESCRIPT_PROCESS + node.number();
+            return new Running(
+                    name,
+                    node,
+                    NodeConsole.start(typeScript, name, endpoints.apply(node), folder, dice.nextLong(), rush));
+        }
         String name = "c" + node.number();
         return new Running(name, node, Console.start(name, endpoints.apply(node), folder, dice.nextLong(), rush));
     }

@@ -18,6 +18,7 @@ public final class Judge {
         Watchers.judge(history, model, verdict);
         LostGroups.judge(history, verdict);
         Deletions.judge(history, verdict);
+        Backups.judge(history, verdict);
         Versions.judge(history, model, verdict);
         Service.judge(history, verdict);
         return verdict;

@@ -90,6 +90,11 @@ public enum Promise {
             "An unavailable share comes back, in a catch-up",
             "watchers' calls, and views after the last fault",
             "looks"),
+    BACKUP(
+            "A backup is of one moment, and has all that was confirmed",
+            "taken through every fault, restored, and held against the model",
+            "backups"),
+    BACKUP_COMMANDS("A backup restores, or else it has left no file", "the same", "commands"),
     SLOW_LINK(
             "A process on a slow link commits, and its view advances",
             "64 kbit/s for each connection, for 15 s",

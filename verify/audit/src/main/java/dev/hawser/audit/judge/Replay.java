@@ -53,7 +53,7 @@ final class Replay {
 
     private void checkView(Event.Viewed view) {
         checkReads(
-                Promise.WHOLE_COMMITS,
+                view.occasion() == Occasion.RESTORED ? Promise.BACKUP : Promise.WHOLE_COMMITS,
                 view.steps(),
                 view.time(),
                 "",

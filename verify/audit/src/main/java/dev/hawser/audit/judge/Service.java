@@ -11,8 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,6 +44,7 @@ final class Service {
         history.works.values().forEach(service::checkTurns);
         history.moves.forEach(move -> verdict.count(Promise.MOVES));
         service.noteFigures();
+        service.noteTypeScript();
         for (Event.Probed probe : history.probes) {
             verdict.check(Promise.valueOf(probe.topic().name()), probe.got().equals(probe.expected()), probe::toString);
         }
@@ -215,6 +218,33 @@ final class Service {
         if (storm.getCount() > 0) {
             verdict.note("Commits of the hot object's writers: " + storm.getSum() + ", each from " + storm.getMin()
                     + " to " + storm.getMax());
+        }
+    }
+
+    /** The rows count both languages together, so this shows that the TypeScript library met each condition too. */
+    private void noteTypeScript() {
+        Map<Result, Long> outcomes = history.works.values().stream()
+                .filter(work -> work.process().startsWith(Event.TYPESCRIPT_PROCESS))
+                .collect(Collectors.groupingBy(Work::told, TreeMap::new, Collectors.counting()));
+        List<Event.Viewed> views = history.views.stream()
+                .filter(view -> view.client().startsWith(Event.TYPESCRIPT_PROCESS))
+                .toList();
+        if (!outcomes.isEmpty()) {
+            verdict.note(
+                    "TypeScript's part: %s; %d snapshots, %d with an unavailable share, %d with a doubt; %d deletions told"
+                            .formatted(
+                                    outcomes,
+                                    views.size(),
+                                    views.stream()
+                                            .filter(view -> !view.unavailable().isEmpty())
+                                            .count(),
+                                    views.stream()
+                                            .filter(view -> !view.doubted().isEmpty())
+                                            .count(),
+                                    history.deliveries.stream()
+                                            .filter(call -> call.view().client().startsWith(Event.TYPESCRIPT_PROCESS))
+                                            .mapToInt(call -> call.deleted().size())
+                                            .sum()));
         }
     }
 

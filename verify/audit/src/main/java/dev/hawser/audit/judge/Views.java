@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Checks how fresh views are, and that they only move forwards. */
@@ -66,10 +67,12 @@ final class Views {
                     .max()
                     .orElse(0);
             boolean opened = view.occasion() == Occasion.OPENED || view.occasion() == Occasion.FINAL;
-            verdict.check(
-                    opened ? Promise.OPEN_IS_FRESH : Promise.AGE,
-                    view.time() >= due,
-                    () -> "lacks " + due + ": " + view);
+            Supplier<String> evidence = () -> "lacks " + due + ": " + view;
+            if (view.occasion() == Occasion.RESTORED) {
+                verdict.require(Promise.BACKUP, view.time() >= due, evidence);
+            } else {
+                verdict.check(opened ? Promise.OPEN_IS_FRESH : Promise.AGE, view.time() >= due, evidence);
+            }
         }
         verdict.note("Snapshots with an object in doubt: "
                 + history.views.stream()

@@ -47,7 +47,14 @@ final class Watchers {
                 .values()
                 .forEach(calls -> new Watchers(history, model, verdict, commits).follow(calls));
         verdict.note("Watchers' catch-ups: "
-                + history.deliveries.stream().filter(Event.Delivered::catchUp).count());
+                + history.deliveries.stream()
+                        .filter(call -> call.catchUp() && isToldOfCommits(call))
+                        .count());
+    }
+
+    /** The TypeScript library tells a watcher only what differs, so all its calls are recorded as catch-ups. */
+    private static boolean isToldOfCommits(Event.Delivered call) {
+        return !call.view().client().startsWith(Event.TYPESCRIPT_PROCESS);
     }
 
     /** A move in a list may turn out to do nothing, and a watcher need not hear of that. */
@@ -87,7 +94,8 @@ final class Watchers {
                 call.deleted().stream().filter(before.shares()::contains).forEach(heard::add);
             }
             owed.removeIf(id -> call.catchUp() || told.contains(id) || !surelyChanges(history.work(id), heard));
-            if (!Collections.disjoint(before.unavailable(), call.view().shares())) {
+            if (isToldOfCommits(call)
+                    && !Collections.disjoint(before.unavailable(), call.view().shares())) {
                 verdict.check(Promise.RETURNS, call.catchUp(), () -> "A share came back without a catch-up: " + call);
             }
             for (String id : List.copyOf(owed)) {

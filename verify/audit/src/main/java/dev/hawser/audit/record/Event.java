@@ -8,6 +8,9 @@ public sealed interface Event {
     /** Where several calls use one id, each is recorded under the id, this mark, and a name of its own. */
     String USE_MARK = "#";
 
+    /** Starts the name of a client process that uses the TypeScript library. */
+    String TYPESCRIPT_PROCESS = "ts";
+
     /** Returns the id that the cluster knows a recorded call by. */
     static String transactionId(String recordedId) {
         int mark = recordedId.indexOf(USE_MARK);
@@ -89,6 +92,8 @@ public sealed interface Event {
         LAST_WHOLE,
         OPENED,
         WATCHED,
+        /** Read from a new cluster, into which a backup was restored. */
+        RESTORED,
         /** Opened after all clients had ended. */
         FINAL
     }
@@ -134,6 +139,7 @@ public sealed interface Event {
         OVERLOAD,
         QUOTAS,
         FULL_HEAP,
+        BACKUP_COMMANDS,
         SURVIVAL
     }
 }

@@ -214,6 +214,18 @@ class DoctoredRecordTest {
                 .isEmpty();
     }
 
+    @Test
+    void aBackupMayLackNeitherAConfirmedCommitNorAShareThatWasInUse() {
+        Story visited = new Story().commit("a", 3, 10, 20, VISIT).commit("b", 6, 20, 30, VISIT);
+
+        assertThat(taken().add(view(Occasion.RESTORED, 5, 5, 19, READ_C0))
+                        .judge()
+                        .broken())
+                .containsExactly(Promise.BACKUP);
+        assertThat(visited.add(view(Occasion.RESTORED, 5, 5, 25)).judge().broken())
+                .containsExactly(Promise.BACKUP);
+    }
+
     /** The watcher has seen a ship at time 10, which is deleted from second 4 to 5. */
     private static Story watchedShip() {
         return new Story().add(SHIP_DELETED).call(2, 10, true, Set.of(0, SHIP), Set.of());
@@ -342,7 +354,9 @@ class DoctoredRecordTest {
                 story.call(2, 10, true, Set.of(0), Set.of(1)).call(3, 20, !doctored, Set.of(0, 1), Set.of());
             case SLOW_LINK ->
                 taken().span(Condition.CLIENT_SLOW, 2, 11).add(view(Occasion.LATEST, 9, doctored ? 1.9 : 7, 20));
+            case BACKUP -> taken().add(view(Occasion.RESTORED, 5, 5, 20, doctored ? READ_C0 : READ_NONE));
             case UNAVAILABLE,
+                    BACKUP_COMMANDS,
                     MOVES,
                     OLD_HANDLES,
                     AFTER,
