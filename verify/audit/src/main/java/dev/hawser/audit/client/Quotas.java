@@ -84,9 +84,10 @@ public final class Quotas {
             SharedMap<String, byte[]> spare = hawser.create("spare").map("files", byte[].class);
             SharedMap<String, byte[]> files = hawser.create("files").map("files", byte[].class);
             int stored = 0;
-            String answer = "";
-            while (stored < MOST_FILES && (answer = store(hawser, files, stored)).equals("committed")) {
+            String answer = store(hawser, files, stored);
+            while (stored < MOST_FILES && answer.equals("committed")) {
                 stored++;
+                answer = store(hawser, files, stored);
             }
             note(Topic.FULL_HEAP, "file " + stored, RefusalReason.CLUSTER_FULL, answer);
             note(Topic.FULL_HEAP, "a delete", "committed", commit(hawser, tx -> files.delete(tx, "0")));

@@ -31,6 +31,7 @@ final class Service {
 
     private final History history;
     private final Verdict verdict;
+    private int refusedInAftermath;
 
     private Service(History history, Verdict verdict) {
         this.history = history;
@@ -53,6 +54,12 @@ final class Service {
     private void checkDeadline(Work work) {
         if (work.ended != null) {
             long overNanos = work.endNanos() - work.began.nanos() - work.began.deadlineNanos();
+            if (work.began.job().equals(Step.SLOW_JOB) && !work.runs.isEmpty()) {
+                // Nothing can interrupt a body. So if one began in time and ran past the deadline, the call is due when
+                // it ends.
+                long ranOverNanos = work.lastRun().nanos() - work.began.nanos() - work.began.deadlineNanos();
+                overNanos -= Math.max(0, Math.min(ranOverNanos, Step.SLOW_BODY.toNanos()));
+            }
             verdict.check(
                     Promise.DEADLINE,
                     overNanos < DEADLINE_SLACK_NANOS || overNanos - pausedNanos(work) < DEADLINE_SLACK_NANOS,
@@ -100,7 +107,12 @@ final class Service {
                 boolean ranOutOfTime =
                         work.ended != null && List.of("CONFLICT", "IN_DOUBT").contains(work.ended.reason());
                 boolean failed = ranOutOfTime || work.told() == Result.REFUSED || work.told() == Result.UNKNOWN;
-                verdict.check(promise, !failed || work.lostItsId() || lostItsShare(work), () -> span + " " + work);
+                boolean kept = !failed || work.lostItsId() || lostItsShare(work);
+                if (!kept && Aftermath.explains(history, work)) {
+                    refusedInAftermath++;
+                } else {
+                    verdict.check(promise, kept, () -> span + " " + work);
+                }
             }
         }
     }
@@ -204,6 +216,7 @@ final class Service {
                                 / 1e9));
             }
         }
+        verdict.note("Refusals that were allowed in the aftermath of an outage: " + refusedInAftermath);
         verdict.note("Longest time that a share went without a commit: " + gaps);
         verdict.note("Seconds in which the header passed between connections over 20 times: " + hotSeconds());
         verdict.note("Moves that the cluster chose: "

@@ -226,6 +226,58 @@ class DoctoredRecordTest {
                 .containsExactly(Promise.BACKUP);
     }
 
+    @Test
+    void onlyABodyThatBeganInTimeMayKeepItsCallPastTheDeadline() {
+        assertThat(new Story()
+                        .job(Step.SLOW_JOB, 3, Result.REFUSED, 14.9)
+                        .judge()
+                        .broken())
+                .isEmpty();
+        assertThat(new Story()
+                        .job(Step.SLOW_JOB, 3, Result.REFUSED, 17.1)
+                        .judge()
+                        .broken())
+                .containsExactly(Promise.DEADLINE);
+    }
+
+    @Test
+    void aBacklogMayBeShedOnlyJustAfterAnOutageAndOnlyBehindAnotherCall() {
+        assertThat(refused(waiting(afterAnOutage()), "OVERLOADED", 16)).isEmpty();
+        assertThat(refused(waiting(afterAnOutage()), "OVERLOADED", 17.1)).containsExactly(Promise.CALM);
+        assertThat(refused(afterAnOutage(), "OVERLOADED", 16)).containsExactly(Promise.CALM);
+        assertThat(refused(waiting(new Story().span(Condition.FAULT, 2, 10)), "OVERLOADED", 16))
+                .containsExactly(Promise.CALM);
+    }
+
+    @Test
+    void aShareMayStillBeUnavailableOnlyToAProcessThatHasJustWoken() {
+        var frozen = new Event.Paused("c0", nanos(8), nanos(16));
+
+        assertThat(refused(afterAnOutage().add(frozen), "UNAVAILABLE", 17)).isEmpty();
+        assertThat(refused(afterAnOutage().add(frozen), "UNAVAILABLE", 18)).containsExactly(Promise.CALM);
+        assertThat(refused(afterAnOutage(), "UNAVAILABLE", 17)).containsExactly(Promise.CALM);
+    }
+
+    /** A share is unavailable in a fault that ends at second 10, and the view is whole again half a second later. */
+    private static Story afterAnOutage() {
+        return new Story()
+                .span(Condition.FAULT, 2, 10)
+                .add(view(Occasion.LATEST, 6, 0, 10, Set.of(0), Set.of(1)))
+                .attempt("during", 7, Result.REFUSED, "UNAVAILABLE", 7.1)
+                .add(view(Occasion.LATEST, 10.5, 10.2, 10, Set.of(0, 1), Set.of()));
+    }
+
+    private static Story waiting(Story story) {
+        return story.attempt("older", 15.5, Result.THREW, "", 19);
+    }
+
+    private static Set<Promise> refused(Story story, String reason, double at) {
+        return story.span(Condition.FAULTS_KNOWN, 2, 30)
+                .attempt("late", at - 0.1, Result.REFUSED, reason, at)
+                .judge()
+                .broken();
+    }
+
     /** The watcher has seen a ship at time 10, which is deleted from second 4 to 5. */
     private static Story watchedShip() {
         return new Story().add(SHIP_DELETED).call(2, 10, true, Set.of(0, SHIP), Set.of());

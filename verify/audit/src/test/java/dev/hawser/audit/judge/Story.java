@@ -78,6 +78,12 @@ final class Story {
         return add(new Event.Ended(job, nanos(runs[runs.length - 1] + 0.1), result, "", 10, false, 0));
     }
 
+    /** Records a call on the usual connection whose body never ran. */
+    Story attempt(String id, double at, Result result, String reason, double endsAt) {
+        return add(new Event.Began(id, CLIENT, "job", nanos(at), nanos(10), false))
+                .add(new Event.Ended(id, nanos(endsAt), result, reason, 0, false, 0));
+    }
+
     Story add(Event event) {
         events.add(event);
         return this;
