@@ -137,7 +137,7 @@ final class Batcher {
 
     /** Logs the command. With none, the callback still runs only once a batch that was proposed after this call has been applied. */
     void log(@Nullable Command command, Haste haste, Callback callback) {
-        if (haste == Haste.OVERTAKE && !inFlight.isEmpty()) {
+        if (haste == Haste.OVERTAKE && isInFlight(false)) {
             overtaking.add(new Item(command, callback));
             planOvertaking();
             return;
@@ -192,6 +192,12 @@ final class Batcher {
         Iterator<@Nullable Vote> nextVote = votes.iterator();
         for (Item item : flight.items()) {
             item.callback().onApplied(item.command() == null ? null : nextVote.next());
+        }
+        if (!flight.overtakes() && !overtaking.isEmpty()) {
+            // Nothing is left to overtake, and the next ordinary batch goes sooner than another small one could.
+            queued.addAll(overtaking);
+            overtaking.clear();
+            dueAtMicros = context.nowMicros();
         }
         planOvertaking();
         plan();
