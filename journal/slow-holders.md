@@ -58,6 +58,10 @@ kind of collection and key. An outline is an ordinary body, so it needs neither.
 `hasLost` marks the run, which is then never sent. A body that returned half way could otherwise commit half its work if the answer were ever wrong. A body that always stops early is never timed in full, so its lease
 is found by doubling: one of 20 steps stopped after 1, 4 and 18 of them, and then committed.
 
+A long turn used to hold off only younger attempts, as every turn does. The TypeScript test of it once saw the body run twice. In 550 tries with short bodies that never happened again, but it did in 6 of 16 once the
+long attempt was delayed by 30 ms on its way. A rival with an older rank can go ahead without a turn, because its lease has run out or because the gateway has ended the turns of its silent process. A granted long turn
+now holds off such attempts too, and all 16 ran once. A long turn in several groups still yields to an older *ticket*, since a leader cannot tell whether that turn is waiting for the ticket in another group.
+
 ## One keeper for each lease
 
 The gateway used to run a timer beside the leader's. Now the leader alone ends a turn in one group, and says so. It keeps the ticket until the gateway has heard, or a repeat of the request would win a second lease.

@@ -79,6 +79,7 @@ public sealed interface ToGroup extends Message {
      * Queues for a turn on this group's claims, or keeps the place: it lapses unless repeated within a second. The
      * answer is {@code TurnReady}. The id's next attempt ends the turn here.
      *
+     * @param isLong whether the transaction has said that it is long
      * @param leaseMicros how long the process needs once it has the turn
      * @param limitMicros the longest that the turn may last, with all that the leader adds for the way
      * @param patienceMicros how long it may wait behind others, from when the leader first hears of it
@@ -89,6 +90,7 @@ public sealed interface ToGroup extends Message {
             int request,
             long rank,
             Scope scope,
+            boolean isLong,
             long leaseMicros,
             long limitMicros,
             long patienceMicros,
@@ -108,7 +110,7 @@ public sealed interface ToGroup extends Message {
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(5).writeVarint(lane));
-            out.writeVarint(request).writeVarint(rank).writeEnum(scope);
+            out.writeVarint(request).writeVarint(rank).writeEnum(scope).writeBoolean(isLong);
             out.writeVarint(leaseMicros).writeVarint(limitMicros).writeVarint(patienceMicros);
             out.writeString(label).writeList(claims, Claim::write);
         }
@@ -263,6 +265,7 @@ public sealed interface ToGroup extends Message {
                         in.readInt(),
                         in.readVarint(),
                         in.readEnum(QueueForTurn.Scope.values()),
+                        in.readBoolean(),
                         in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),

@@ -87,6 +87,35 @@ class SlowHolderTest {
     }
 
     @Test
+    void anOlderAttemptThatMissedItsOwnTurnDoesNotSpoilALongOne() {
+        begin(0, 3);
+        Writer late = slow.all.get(1);
+        Writer winner = slow.all.get(2);
+        List<Integer> runs = new ArrayList<>();
+        Runnable replan = () ->
+                planner.repeat(REPLAN.longRunning(Duration.ofSeconds(1), tx -> rewrite(planner, tx, false)), tx -> {
+                    runs.add(tx.attempt());
+                    rewrite(planner, tx, false);
+                    planner.thinkMillis(1_000);
+                });
+
+        late.repeat("late", tx -> {
+            rewrite(late, tx, false);
+            if (tx.attempt() == 1) {
+                winner.client.loop().execute(() -> winner.repeat("first", own -> rewrite(winner, own, false)));
+                late.thinkMillis(50);
+            } else if (tx.attempt() == 2) {
+                story.cluster.links().lengthen(late.client.name(), Micros.ofMillis(300));
+                planner.client.loop().execute(replan);
+            }
+        });
+        slow.finish();
+
+        assertThat(runs).containsExactly(1);
+        assertThat(counter("hot")).isEqualTo(3);
+    }
+
+    @Test
     void aBodyThatIsLongerThanTheOperatorAllowsIsRefusedWithoutRunning() {
         begin(12, 1);
 

@@ -120,6 +120,7 @@ final class Turn {
                 request,
                 terms.rank,
                 scope,
+                isLong,
                 terms.leaseMicros,
                 terms.limitMicros,
                 patienceMicros,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes turns in one group back if they are not used in time, as all who queue behind would wait.
  *
- * <p>Being wrong costs little. The late holder still wins if its attempt comes before the next one's. If not, it
+ * <p>Being wrong costs little. The late holder still wins if its attempt comes before the next one's, unless that is long. If not, it
  * queues again at its old rank, with twice the lease.
  */
 final class Leases {

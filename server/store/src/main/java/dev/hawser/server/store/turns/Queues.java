@@ -28,6 +28,7 @@ final class Queues {
     final ClaimTable<Seniority> allClaims = new ClaimTable<>(Comparator.naturalOrder());
     final ClaimTable<Seniority> frontClaims = new ClaimTable<>(Comparator.naturalOrder());
     final ClaimTable<Seniority> grantedClaims = new ClaimTable<>(Comparator.naturalOrder());
+    final ClaimTable<Seniority> grantedLongClaims = new ClaimTable<>(Comparator.naturalOrder());
     final Set<Ticket> atFront = new LinkedHashSet<>();
 
     private final Function<TxId, Ticket> tickets;
@@ -128,6 +129,9 @@ final class Queues {
             frontClaims.remove(ticket.claims(), ticket.seniority);
         } else if (ticket.stage == Ticket.Stage.GRANTED) {
             grantedClaims.remove(ticket.claims(), ticket.seniority);
+            if (ticket.request.isLong()) {
+                grantedLongClaims.remove(ticket.claims(), ticket.seniority);
+            }
         }
         ticket.stage = stage;
         if (stage == Ticket.Stage.AT_FRONT) {
@@ -135,6 +139,9 @@ final class Queues {
             frontClaims.add(ticket.claims(), ticket.seniority);
         } else if (stage == Ticket.Stage.GRANTED) {
             grantedClaims.add(ticket.claims(), ticket.seniority);
+            if (ticket.request.isLong()) {
+                grantedLongClaims.add(ticket.claims(), ticket.seniority);
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.Obstacle;
@@ -41,6 +42,26 @@ final class Threats {
         }
         // If an older transaction is going to overwrite what this one read, waiting for it is useless.
         return spoiled != null && doomed ? new Obstacle(spoiled.denial(), false) : spoiled;
+    }
+
+    /**
+     * Returns the long turn under way that the attempt would spoil, or null. An older attempt may spoil a usual turn, as one of the two
+     * must lose and a rerun is cheap. A long body would have to run again, with all other writers waiting once more. An attempt that
+     * has a turn of its own is never held off so, since the queues have already put it first.
+     */
+    @Nullable
+    Obstacle longTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
+        if (!queues.grantedLongClaims.concerns(attempt) || (own != null && own.hasBeenGranted())) {
+            return null;
+        }
+        for (Claim claim : claimsToLookUp(attempt, queues.grantedLongClaims)) {
+            ClaimTable.Held<Seniority> holder =
+                    queues.grantedLongClaims.find(claim, held -> spoils(claim, leavesMarks, held.claim()));
+            if (holder != null) {
+                return Obstacle.lasting(Denial.Reason.BLOCKED, claim.share(), holder.keySharedWith(claim));
+            }
+        }
+        return null;
     }
 
     /** Finds the tickets at the front that an attempt on its way into the log could spoil. */

@@ -142,9 +142,11 @@ public final class Turns {
         return queues.allClaims.concerns(attempt);
     }
 
-    /** Returns the older turn that the attempt must give way to, or null. */
+    /** Returns the older or long turn that the attempt must give way to, or null. */
     public @Nullable Obstacle holdOff(Attempt attempt, boolean leavesMarks) {
-        return threats.olderTurn(attempt, tickets.get(attempt.id()), leavesMarks);
+        Ticket own = tickets.get(attempt.id());
+        Obstacle older = threats.olderTurn(attempt, own, leavesMarks);
+        return older != null ? older : threats.longTurn(attempt, own, leavesMarks);
     }
 
     /** Grants the turns that have come. */

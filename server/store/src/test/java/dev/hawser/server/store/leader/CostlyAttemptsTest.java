@@ -157,6 +157,7 @@ class CostlyAttemptsTest {
                         1,
                         birth,
                         ToGroup.QueueForTurn.Scope.ONE_GROUP,
+                        false,
                         1_000,
                         1_000_000,
                         1_000,

@@ -51,6 +51,7 @@ class HotKeysTest {
                 1,
                 nowMicros,
                 ToGroup.QueueForTurn.Scope.ONE_GROUP,
+                false,
                 0,
                 0,
                 0,

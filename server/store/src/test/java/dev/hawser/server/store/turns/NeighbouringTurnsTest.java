@@ -124,6 +124,7 @@ class NeighbouringTurnsTest {
                         1,
                         edit.rank(),
                         ToGroup.QueueForTurn.Scope.ONE_GROUP,
+                        false,
                         Micros.ofMillis(100),
                         Micros.ofSeconds(1),
                         Long.MAX_VALUE,

@@ -290,6 +290,7 @@ class TurnsTest {
                         1,
                         attempt.rank(),
                         scope,
+                        false,
                         leaseMicros,
                         LIMIT_MICROS,
                         patienceMicros,
