@@ -68,3 +68,8 @@ and a stale read committed. The model has no read-only attempts, and 4,200 seeds
 - A first pass that takes longer than deletes are remembered (60 s, or about 1.8 GB) starts again if the share has deletes, so such a move may never end. It can be called off.
 - If a share's keys are overwritten faster than they are copied, the passes stop shrinking, and the seal comes anyway. The pause is then as long as a pass.
 - Turns that were queued at the source are served there, and their holders' attempts go to the target. Ranks keep their order, and nothing is carried over.
+
+## Waits that outlived an outage
+
+Two of 15,000 new seeds could not open a share within 5 s of the last fault. A hub asked for a copy at doubling intervals of up to 8 s, and a move's target asked for a piece at up to 4 s, so both slept on long after the
+leader could be reached again. The doubling is there for slow links, and now applies only once a first piece has come. Until then both ask about once a second. After an outage of 6.5 s, a move used to end 3.2 s later.

@@ -152,6 +152,37 @@ class MovingShareTest {
         story.recoverAndJudge(sender, witness);
     }
 
+    /** A share that is sealed serves nobody until it has arrived. */
+    @Test
+    void itGoesOnSoonAfterALongOutageOfItsSource() {
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
+        story.await(order(TARGET));
+        story.passMillis(6_500);
+
+        mend.run();
+        long mendedAtMicros = story.cluster.timeline().nowMicros();
+        awaitMove(TARGET);
+
+        assertThat(story.cluster.timeline().nowMicros() - mendedAtMicros).isLessThan(Micros.ofMillis(1_500));
+    }
+
+    @Test
+    void aGatewayThatHasLongAskedForACopyInVainHasItSoonAfterItCan() {
+        SimulatedServer gateway = story.cluster.addServer(false, true);
+        gateway.start();
+        story.cluster.awaitReady();
+        SimulatedClient reader = story.cluster.newClient(20, List.of(gateway));
+        story.cluster.network().partition(reader.name()::equals, host -> !host.equals(gateway.host()));
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskCopy);
+        var opened = reader.open(List.of(MOVING));
+        story.passMillis(7_200);
+        assertThat(opened).isNotDone();
+
+        mend.run();
+
+        story.cluster.await(opened, Micros.ofSeconds(1), "the share opens");
+    }
+
     @Test
     void aCommitInDoubtKeepsTheShareWhereItIsButNotItsWritersWaiting() {
         SimulatedClient writer = story.connect(MOVING);

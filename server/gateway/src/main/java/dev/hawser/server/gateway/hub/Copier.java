@@ -130,13 +130,14 @@ final class Copier {
             startMore();
         }
 
+        /** A copy that has not begun is asked for at a steady pace, or opens would wait long after an outage had ended. */
         void tick() {
             waitedTicks++;
-            if (waitedTicks >= patienceTicks) {
+            if (nextChunk > 0 && waitedTicks >= patienceTicks) {
                 // A slow network may need longer for a chunk than it was given.
                 patienceTicks = Math.min(2 * patienceTicks, MAX_PATIENCE_TICKS);
                 restart();
-            } else if (waitedTicks == REPEAT_TICKS || waitedTicks == 3 * REPEAT_TICKS) {
+            } else if (waitedTicks == REPEAT_TICKS || waitedTicks % (3 * REPEAT_TICKS) == 0) {
                 ask();
             }
         }

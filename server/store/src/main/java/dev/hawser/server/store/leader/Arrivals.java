@@ -87,8 +87,10 @@ final class Arrivals {
                 startPass();
             } else if (context.nowMicros() - askedAtMicros >= patienceMicros) {
                 // A source whose leader has changed knows nothing of the pass. A slow link only needs more time.
-                patienceMicros =
-                        Math.min(2 * patienceMicros, context.settings().parkAfterMicros() + patienceMicros / 2);
+                // A pass that has not begun is asked for more often, as the share may be sealed and serve nobody.
+                long parkAfterMicros = context.settings().parkAfterMicros();
+                long mostMicros = asked.number() == 0 ? parkAfterMicros / 2 : parkAfterMicros + patienceMicros / 2;
+                patienceMicros = Math.min(2 * patienceMicros, mostMicros);
                 if (asked.number() > 0 && ++repeats > 2) {
                     startPass();
                 } else {
