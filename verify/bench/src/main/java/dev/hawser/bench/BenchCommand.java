@@ -2,9 +2,9 @@ package dev.hawser.bench;
 
 import dev.hawser.Hawser;
 import dev.hawser.bench.check.Violations;
-import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.run.Chair;
 import dev.hawser.bench.run.Dataset;
 import dev.hawser.bench.run.Part;
 import dev.hawser.bench.run.PartResult;
@@ -15,8 +15,6 @@ import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +39,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         sortOptions = false,
         abbreviateSynopsis = true,
-        subcommands = {MergeCommand.class, FloorCommand.class, FollowCommand.class},
+        subcommands = {MergeCommand.class, FloorCommand.class, FollowCommand.class, JoinCommand.class},
         description = {
             "Run a reference workload, check it, and report its speed.",
             "Without --connect it starts a local cluster, and removes it afterwards. It exits with 1 on any violation.",
@@ -114,6 +112,9 @@ public final class BenchCommand implements Callable<Integer> {
     @ArgGroup(validate = false, heading = "%nA running cluster:%n")
     private RemoteOptions remote = new RemoteOptions();
 
+    @ArgGroup(validate = false, heading = "%nA crowd of small machines, each of which runs 'bench join':%n")
+    private CrowdOptions crowd = new CrowdOptions();
+
     @Spec
     private @Nullable CommandSpec spec;
 
@@ -145,17 +146,36 @@ public final class BenchCommand implements Callable<Integer> {
                 return 0;
             }
         }
+        if (crowd.machines > 0) {
+            return chair(plan, log, out);
+        }
         var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
         var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
-        part.withBalancing(!noBalance)
-                .withStagesFrom(remote.monitors.stream()
-                        .map(address -> URI.create("http://" + address))
-                        .toList());
+        part.withBalancing(!noBalance).withStagesFrom(remote.monitors());
         if (remote.floorPort != null) {
             part.withFloor(Responders.onPort(remote.floorPort));
         }
         PartResult result = run(part, plan, log);
         return plan.parts() == 1 && remote.result == null ? report.publish(List.of(result), out) : save(result, log);
+    }
+
+    private int chair(Plan plan, ProgressLog log, PrintWriter out) throws IOException {
+        Responders responders = remote.floorPort == null ? null : Responders.onPort(remote.floorPort);
+        var settings =
+                new Chair.Settings(crowd.machines, crowd.patience, seed, !noBalance, responders, remote.monitors());
+        Access cluster = remote.access().withShortcuts(!noShortcuts);
+        var chair = new Chair(
+                plan.followedBy((int) crowd.after.toSeconds()),
+                settings,
+                cluster,
+                cluster.through(Objects.requireNonNull(remote.assembly)),
+                log);
+        EndSignal.handleWith(chair::hurry);
+        PartResult whole = chair.run();
+        Path file = Objects.requireNonNullElse(remote.result, Path.of(plan.run() + ".json.gz"));
+        whole.save(file);
+        log.onNews("Wrote " + file + ", from which 'hawser bench merge' makes this report again");
+        return report.publish(List.of(whole), out);
     }
 
     private static PartResult run(Part part, Plan plan, ProgressLog log) {
@@ -170,7 +190,7 @@ public final class BenchCommand implements Callable<Integer> {
     private int save(PartResult result, ProgressLog log) throws IOException {
         Path file = Objects.requireNonNullElse(
                 remote.result, Path.of(result.plan().run() + "-" + result.part() + ".part.json"));
-        Files.writeString(file, Json.write(result));
+        result.save(file);
         Violations violations = result.measurements().violations;
         violations.examples().forEach(example -> log.onNews("VIOLATION  " + example));
         log.onNews("Wrote " + file + ". The verdict needs all parts: give their files to 'hawser bench merge'.");
@@ -193,6 +213,13 @@ public final class BenchCommand implements Callable<Integer> {
         require(remote.hasValidPart(), "--part must be I/N, with I from 0 to N - 1");
         require(run.matches("[\\w.-]{1,40}"), "--run takes up to 40 letters, digits, dots and hyphens");
         require(remote.parts() == 1 || (!isLocal && remote.run != null), "--part needs --connect and --run");
+        require(
+                crowd.machines == 0 || (!isLocal && remote.run != null && remote.assembly != null),
+                "--machines needs --connect, --assembly and --run");
+        require(
+                crowd.machines == 0 || (kind == Plan.Kind.PEAK && fault == null && remote.parts() == 1),
+                "--machines runs peak, without --fault or --part");
+        require(crowd.machines > 0 || crowd.after.isZero(), "--then needs --machines");
         require(!remote.loadOnly || !isLocal, "--load-only needs --connect");
         require(
                 isLocal || fault == null || fault.worksAcrossMachines(),

@@ -1,6 +1,5 @@
 package dev.hawser.bench;
 
-import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.run.PartResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +33,7 @@ final class MergeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<PartResult> parts = new ArrayList<>();
         for (Path file : files) {
-            parts.add(Json.read(Files.readString(file), PartResult.class));
+            parts.add(PartResult.read(Files.readAllBytes(file)));
         }
         return report.publish(parts, Objects.requireNonNull(spec).commandLine().getOut());
     }

@@ -1,6 +1,7 @@
 package dev.hawser.bench;
 
 import dev.hawser.bench.plan.Access;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,14 @@ final class RemoteOptions {
             paramLabel = "ADDRESS",
             split = ",",
             description = "Report the servers' stages, which are read from their monitor.listen addresses.")
-    List<String> monitors = new ArrayList<>();
+    private List<String> monitors = new ArrayList<>();
+
+    @Option(
+            names = "--assembly",
+            paramLabel = "ADDRESSES",
+            description = "A small cluster apart, on which the machines of a crowd meet. It takes the same token.")
+    @Nullable
+    String assembly;
 
     @Option(names = "--load-only", description = "Load the data for later runs, and stop.")
     boolean loadOnly;
@@ -53,6 +61,10 @@ final class RemoteOptions {
 
     Access access() {
         return new Access(Objects.requireNonNull(addresses), tls, trustFile, tokenFile, true);
+    }
+
+    List<URI> monitors() {
+        return monitors.stream().map(address -> URI.create("http://" + address)).toList();
     }
 
     boolean hasValidPart() {

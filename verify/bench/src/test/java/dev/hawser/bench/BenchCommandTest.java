@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,10 +74,8 @@ class BenchCommandTest {
         String endless = "moves" + TINY.replace("2s", "60m") + " --connect " + cluster.addresses() + " --json "
                 + folder.resolve("json");
         var status = CompletableFuture.supplyAsync(() -> bench(endless));
-        assertThat(Waits.until(() -> printed.toString().contains("Starting"), Duration.ofMinutes(2)))
-                .isTrue();
 
-        new ProcessBuilder("sh", "-c", "kill -USR1 " + ProcessHandle.current().pid()).start();
+        signalAt("Starting");
 
         assertThat(status.orTimeout(2, TimeUnit.MINUTES).join())
                 .as(printed.toString())
@@ -117,6 +116,38 @@ class BenchCommandTest {
     }
 
     @Test
+    @DisabledOnOs(OS.WINDOWS)
+    void aCrowdRunsAllProcessesOnTheMachinesThatCame() throws IOException {
+        String where = " --connect " + cluster.addresses() + " --assembly " + cluster.addresses() + " --run crowd";
+        var chair = CompletableFuture.supplyAsync(
+                () -> bench("peak --scale 0.001 --warmup 0s --duration 2s --then 60m --machines 5 --patience 10m"
+                        + where + " --result " + folder.resolve("whole.gz")),
+                Waits.thread("chair"));
+        var members = IntStream.range(0, 4)
+                .mapToObj(number -> CompletableFuture.supplyAsync(
+                        () -> bench("join --name load-" + number + where + " --result " + folder.resolve(number + ".gz")
+                                + " --console-jvm=-XX:+UseSerialGC --console-jvm=-XX:TieredStopAtLevel=1"
+                                + " --service-jvm=-XX:+UseSerialGC --service-jvm=-XX:TieredStopAtLevel=1"),
+                        Waits.thread("member")))
+                .toList();
+
+        signalAt("4 of 5 machines have come");
+        signalAt("The measured time is over");
+
+        assertThat(chair.orTimeout(2, TimeUnit.MINUTES).join())
+                .as(printed.toString())
+                .isZero();
+        assertThat(members).allSatisfy(member -> assertThat(member.join()).isZero());
+        assertThat(bench("merge " + folder.resolve("whole.gz") + " --json " + folder.resolve("json")))
+                .isZero();
+        assertThat(printed.toString()).contains("4 of 5 came, and 4 finished").doesNotContain("INCOMPLETE");
+        assertThat(report().get("driverJvms").asInt())
+                .isEqualTo(report().get("processes").asInt());
+        assertThat(report().get("commitsPerSecond").asDouble()).isPositive();
+        assertThat(report().at("/after/seconds").asInt()).isBetween(1, 120);
+    }
+
+    @Test
     void aCommitThatIsUndoneBehindTheWritersBacksFailsTheRun() throws OutcomeUnknownException {
         try (Hawser vandal = Hawser.connect(cluster.addresses())) {
             SharedMap<String, Note> notes = Holdings.of(
@@ -141,6 +172,13 @@ class BenchCommandTest {
     void aPartWithoutAClusterIsExplained() {
         assertThat(bench("peak --part 1/2")).isEqualTo(CommandLine.ExitCode.USAGE);
         assertThat(printed.toString()).contains("--part needs --connect and --run");
+    }
+
+    private void signalAt(String news) throws IOException {
+        assertThat(Waits.until(() -> printed.toString().contains(news), Duration.ofMinutes(2)))
+                .as(printed.toString())
+                .isTrue();
+        new ProcessBuilder("sh", "-c", "kill -USR1 " + ProcessHandle.current().pid()).start();
     }
 
     private int bench(String arguments) {

@@ -102,6 +102,10 @@ final class Driver {
         ScheduledExecutorService background = Waits.thread("bench-background");
         background.scheduleWithFixedDelay(
                 () -> sightings.collect(System.nanoTime()), 0, COLLECT_MILLIS, TimeUnit.MILLISECONDS);
+        if (assignment.plan().afterSeconds() > 0) {
+            // With a fixed delay, a process that wakes from a pause does not count once for each second that it missed.
+            background.scheduleWithFixedDelay(() -> countStaleViews(timetable), 1, 1, TimeUnit.SECONDS);
+        }
         for (Actor actor : actors) {
             var random = new SplittableRandom(assignment.seed() + actor.number()).split();
             actor.timeViews(timetable);
@@ -109,6 +113,16 @@ final class Driver {
         }
         pacing = pacer.start(timetable);
         inspector.sampleDuring(timetable, actors);
+    }
+
+    /** A view is stale if it lacks a share, or may lack a commit that was confirmed a second ago. */
+    private void countStaleViews(Timetable timetable) {
+        long nowNanos = System.nanoTime();
+        for (Actor actor : actors) {
+            if (nowNanos < timetable.endNanos() && !actor.isCurrentAsOf(nowNanos - Timetable.SECOND_NANOS)) {
+                measurements.staleViews.merge((int) Math.floor(timetable.secondsAt(nowNanos)), 1L, Long::sum);
+            }
+        }
     }
 
     private double catchUp(long sinceNanos) {

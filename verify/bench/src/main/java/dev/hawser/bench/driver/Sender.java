@@ -204,6 +204,8 @@ final class Sender {
             if (isMeasured(nowNanos)) {
                 measurements.ofClass(job.kind()).durable.recordNever();
                 measurements.unfinishedByReason.merge(reason, 1L, Long::sum);
+            } else if (startNanos >= timetable.measureNanos()) {
+                measurements.unfinishedAfterByReason.merge(reason, 1L, Long::sum);
             }
         }
 

@@ -15,6 +15,14 @@ public enum Figure {
     SAMPLED_VIEWS(Merge.SUM),
     COMPARED_COPIES(Merge.SUM),
     RESOLVED_UNKNOWNS(Merge.SUM),
+    MEASURED_FROM_EPOCH_MILLIS(Merge.MIN),
+    MACHINES_EXPECTED(Merge.MAX),
+    MACHINES_SEATED(Merge.MAX),
+    /** Those that ended their load because they could not hear the chair. */
+    MACHINES_STOPPED_EARLY(Merge.SUM),
+    PROCESSES_NOT_STARTED(Merge.SUM),
+    /** Those that were started, and of which there is no record. */
+    PROCESSES_LOST(Merge.SUM),
     FAULT_START_SECONDS(Merge.MIN),
     FAULT_END_SECONDS(Merge.MAX),
     /** When the system is expected to start recovering, which for some faults is before they end. */

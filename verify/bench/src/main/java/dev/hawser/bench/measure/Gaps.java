@@ -14,14 +14,14 @@ public final class Gaps {
     }
 
     public synchronized void onEvent(long nanos) {
-        long within = Math.min(nanos, timetable.endNanos());
+        long within = Math.min(nanos, timetable.measuredUntilNanos());
         longestNanos = Math.max(longestNanos, within - lastNanos);
         lastNanos = Math.max(lastNanos, within);
     }
 
     /** Starts a stretch now, as nothing was due before. */
     public synchronized void excuseUntil(long nanos) {
-        lastNanos = Math.max(lastNanos, Math.min(nanos, timetable.endNanos()));
+        lastNanos = Math.max(lastNanos, Math.min(nanos, timetable.measuredUntilNanos()));
     }
 
     public synchronized double longestMillis() {

@@ -23,6 +23,17 @@ public final class Measurements {
     /** The classes again, but only the calls that were started while a fault lasted, and that it should not harm. */
     public final Map<String, Bucket> duringFault = new ConcurrentHashMap<>();
 
+    /** What {@link #unfinishedByReason} has for the measured time, for the load that follows it. */
+    public final Map<String, Long> unfinishedAfterByReason = new ConcurrentHashMap<>();
+
+    /** For each second in which some views were out of date, how many. Only a run with load after the measured time counts them. */
+    public final Map<Integer, Long> staleViews = new ConcurrentHashMap<>();
+
+    public final List<MachineFigures> machines = Collections.synchronizedList(new ArrayList<>());
+
+    /** A sentence for each machine of a crowd that missed a stage. */
+    public final List<String> mishaps = Collections.synchronizedList(new ArrayList<>());
+
     public final List<HotCall> hotCalls = Collections.synchronizedList(new ArrayList<>());
     public final List<FloorSample> floor = Collections.synchronizedList(new ArrayList<>());
     public final List<FloorSample> idleFloor = Collections.synchronizedList(new ArrayList<>());
@@ -70,6 +81,11 @@ public final class Measurements {
         other.seconds.forEach((traffic, buckets) ->
                 buckets.forEach((second, bucket) -> ofSecond(traffic, second).add(bucket)));
         other.duringFault.forEach((kind, bucket) -> duringFault(kind).add(bucket));
+        other.unfinishedAfterByReason.forEach(
+                (reason, count) -> unfinishedAfterByReason.merge(reason, count, Long::sum));
+        other.staleViews.forEach((second, count) -> staleViews.merge(second, count, Long::sum));
+        machines.addAll(other.machines);
+        mishaps.addAll(other.mishaps);
         hotCalls.addAll(other.hotCalls);
         floor.addAll(other.floor);
         idleFloor.addAll(other.idleFloor);

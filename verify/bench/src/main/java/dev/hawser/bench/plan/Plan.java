@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param run names the run, and tells it from others on the same cluster
  * @param writers how many processes write the hot objects, or for {@code moves} the transactions in flight
  * @param rate multiplies every open-loop rate
+ * @param afterSeconds how long the load goes on after the measured time, for faults that are caused from outside
  */
 public record Plan(
         String run,
@@ -31,8 +32,23 @@ public record Plan(
         int warmupSeconds,
         int durationSeconds,
         @Nullable Fault fault,
-        int parts) {
+        int parts,
+        int afterSeconds) {
     private static final int ONE_PAUSED_CONSOLE_IN = 20;
+
+    /** Makes the plan of a run whose load ends with the measured time. */
+    public Plan(
+            String run,
+            Kind kind,
+            double scale,
+            int writers,
+            double rate,
+            int warmupSeconds,
+            int durationSeconds,
+            @Nullable Fault fault,
+            int parts) {
+        this(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, 0);
+    }
 
     /** The reference workloads. */
     public enum Kind {
@@ -82,7 +98,15 @@ public record Plan(
 
     /** Returns the plan of a run that was ended early. */
     public Plan lasting(int seconds) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts);
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds);
+    }
+
+    public Plan followedBy(int seconds) {
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, seconds);
+    }
+
+    public Plan inParts(int count) {
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, count, afterSeconds);
     }
 
     public Workload workload() {

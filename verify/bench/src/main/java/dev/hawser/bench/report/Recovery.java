@@ -1,5 +1,6 @@
 package dev.hawser.bench.report;
 
+import dev.hawser.bench.measure.Bucket;
 import java.util.Arrays;
 import java.util.List;
 
@@ -8,7 +9,11 @@ final class Recovery {
     private static final int STEADY_SECONDS = 3;
 
     /** What became of the calls that were started in one second. */
-    record Second(double p99Millis, long failed) {}
+    record Second(double p99Millis, long failed) {
+        static Second of(Bucket calls) {
+            return new Second(Math.max(calls.confirm.millisAt(99), calls.visible.millisAt(99)), calls.unfinished.get());
+        }
+    }
 
     private Recovery() {}
 

@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.bench.measure.Bucket;
 import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.FloorSample;
+import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.measure.Latencies;
+import dev.hawser.bench.measure.MachineFigures;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.measure.StoreCores;
 import dev.hawser.bench.plan.Plan;
@@ -51,6 +53,10 @@ public final class Report {
     private final ObjectNode json = JsonNodeFactory.instance.objectNode();
 
     public Report(PartResult whole) {
+        this(whole, List.of());
+    }
+
+    public Report(PartResult whole, List<Event> events) {
         this.plan = whole.plan();
         this.measurements = whole.measurements();
         putPlan(whole.seed());
@@ -64,6 +70,14 @@ public final class Report {
         putHandoffs();
         putStages();
         putFault();
+        putMachines();
+        if (plan.afterSeconds() > 0) {
+            new Aftermath(plan, measurements).put(json, events);
+            new TreeSet<>(measurements.seconds.keySet())
+                    .forEach(traffic -> putTimeline(
+                            json.withObjectProperty("traffic").putObject(traffic),
+                            second -> measurements.ofSecond(traffic, second)));
+        }
         putTimeline(json, measurements::totalOfSecond);
     }
 
@@ -200,6 +214,35 @@ public final class Report {
         }
     }
 
+    private void putMachines() {
+        if (!measurements.figures.containsKey(Figure.MACHINES_EXPECTED)) {
+            return;
+        }
+        ObjectNode crowd = json.putObject("crowd")
+                .put("expected", (int) figure(Figure.MACHINES_EXPECTED))
+                .put("seated", (int) figure(Figure.MACHINES_SEATED))
+                .put("finished", measurements.machines.size())
+                .put("stoppedEarly", (int) figure(Figure.MACHINES_STOPPED_EARLY))
+                .put("processesNotStarted", (int) figure(Figure.PROCESSES_NOT_STARTED));
+        if (figure(Figure.PROCESSES_LOST) > 0) {
+            crowd.put("processesLost", (int) figure(Figure.PROCESSES_LOST));
+            crowd.put("uncheckedShares", measurements.evidence.unaccountableShares());
+        }
+        measurements.mishaps.forEach(crowd.putArray("mishaps")::add);
+        List<MachineFigures> machines = measurements.machines.stream()
+                .sorted(Comparator.comparingDouble(MachineFigures::busy))
+                .toList();
+        if (!machines.isEmpty()) {
+            crowd.set("medianBusy", number(machines.get(machines.size() / 2).busy()));
+            crowd.set("mostBusy", number(machines.get(machines.size() - 1).busy()));
+            var starts = machines.stream()
+                    .mapToLong(MachineFigures::startedEpochMillis)
+                    .summaryStatistics();
+            crowd.put("startSpreadMs", starts.getMax() - starts.getMin());
+        }
+        crowd.set("machines", Json.read(Json.write(machines), JsonNode.class));
+    }
+
     private void putStores(List<StoreCores> spans) {
         ArrayNode rows = json.putArray("stores");
         for (StoreCores span : spans) {
@@ -230,8 +273,7 @@ public final class Report {
     private double recoveryMillis(IntFunction<Bucket> ofSecond) {
         List<Recovery.Second> seconds = IntStream.range(0, plan.durationSeconds())
                 .mapToObj(ofSecond)
-                .map(second -> new Recovery.Second(
-                        Math.max(second.confirm.millisAt(99), second.visible.millisAt(99)), second.unfinished.get()))
+                .map(Recovery.Second::of)
                 .toList();
         double fromSecond = figure(Figure.RECOVERY_FROM_SECONDS);
         double millis = 1e3 * Recovery.seconds(seconds, figure(Figure.FAULT_START_SECONDS), fromSecond);
@@ -271,12 +313,15 @@ public final class Report {
 
     private void putTimeline(ObjectNode node, IntFunction<Bucket> ofSecond) {
         ArrayNode timeline = node.putArray("timeline");
-        for (int second = -plan.warmupSeconds(); second < plan.durationSeconds(); second++) {
+        for (int second = -plan.warmupSeconds(); second < plan.durationSeconds() + plan.afterSeconds(); second++) {
             Bucket bucket = ofSecond.apply(second);
             ObjectNode row = timeline.addObject()
                     .put("second", second)
                     .put("commits", bucket.commits.get())
                     .put("unfinished", bucket.unfinished.get());
+            if (node == json && measurements.staleViews.containsKey(second)) {
+                row.put("staleViews", measurements.staleViews.get(second));
+            }
             putPercentile(row, "confirmP50Ms", bucket.confirm, 50);
             putPercentile(row, "confirmP99Ms", bucket.confirm, 99);
             putPercentile(row, "visibleP99Ms", bucket.visible, 99);
@@ -316,7 +361,7 @@ public final class Report {
         return sum == 0 ? 0 : sum * sum / (commits.size() * squares);
     }
 
-    private static JsonNode number(double value) {
+    static JsonNode number(double value) {
         return DoubleNode.valueOf(Math.rint(value * 1e4) / 1e4);
     }
 }

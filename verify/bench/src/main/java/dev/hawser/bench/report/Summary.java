@@ -27,6 +27,18 @@ public final class Summary {
             "visibleP999Ms",
             "unfinished");
 
+    private static final String EVENT_ROW = "%7s %-32.32s%9s%10s%9s%10s%9s%10s%10s%10s%n";
+    private static final List<String> EVENT_COLUMNS = List.of(
+            "/second",
+            "/event",
+            "/viewsCurrentMs",
+            "/traffic/ordinary/recoveryMs",
+            "/traffic/ordinary/unfinished",
+            "/traffic/ordinary/worstP99Ms",
+            "/traffic/ordinary/leastCommits",
+            "/traffic/hotEntry/recoveryMs",
+            "/traffic/hotMove/recoveryMs",
+            "/traffic/hotHeader/recoveryMs");
     private static final String STAGE_CELL = "%13s";
 
     /** The order in which stages are shown. One that is not listed comes first. */
@@ -56,6 +68,10 @@ public final class Summary {
     /** Each line is left out of a report that lacks one of its keys. */
     private static final List<String> DETAILS = List.of(
             "Load       {processes} processes in {driverJvms} JVMs, at most {processesPerJvm} to one, on {driverCores} cores",
+            "Machines   {crowd/seated} of {crowd/expected} came, and {crowd/finished} finished; {crowd/stoppedEarly} stopped early;"
+                    + " {crowd/processesNotStarted} processes missed the start",
+            "           busy {crowd/medianBusy} at the median and {crowd/mostBusy} at most; started within {crowd/startSpreadMs} ms",
+            "INCOMPLETE {crowd/processesLost} processes left no record, so the tallies of {crowd/uncheckedShares} shares are not checked",
             "Generator  late by {generatorLateP99Ms} ms at p99, {generatorLateMaxMs} ms at most",
             "Servers    {serverCores} cores; live memory from {serverMemoryStartMib} to {serverMemoryEndMib} MiB",
             "Opening    a process's shares at the start: p50 {openP50Ms} ms, p99 {openP99Ms} ms",
@@ -100,11 +116,16 @@ public final class Summary {
         }
         printStages(out);
         printStores(out);
+        printEvents(out);
         out.println();
         DETAILS.forEach(template -> fill(template).ifPresent(out::println));
         json.path("unfinishedByReason")
                 .properties()
                 .forEach(reason -> out.println("Unfinished " + text(reason.getValue()) + " " + reason.getKey()));
+        json.at("/after/unfinishedByReason")
+                .properties()
+                .forEach(reason -> out.println("Afterwards " + text(reason.getValue()) + " " + reason.getKey()));
+        json.at("/crowd/mishaps").forEach(mishap -> out.println("Missing    " + mishap.asText()));
         printViolations(out);
         out.println();
         out.println(HEADLINES.stream()
@@ -185,6 +206,30 @@ public final class Summary {
                             store.getKey().equals(span.path("hotLeader").asText()) ? "*" : " "));
             out.println();
         }
+    }
+
+    private void printEvents(PrintWriter out) {
+        JsonNode events = json.at("/after/events");
+        if (!events.isEmpty()) {
+            out.printf("%nAfter the measured time, in ms from each event. 'inf' means not before the next one.%n");
+            out.printf(
+                    EVENT_ROW, "", "", "views", "ordinary", "", "worst", "fewest", "hotEntry", "hotMove", "hotHeader");
+            out.printf(
+                    EVENT_ROW,
+                    "second",
+                    "event",
+                    "current",
+                    "normal",
+                    "failed",
+                    "p99",
+                    "a second",
+                    "normal",
+                    "normal",
+                    "normal");
+        }
+        events.forEach(event -> out.printf(
+                EVENT_ROW,
+                EVENT_COLUMNS.stream().map(key -> text(event.at(key))).toArray()));
     }
 
     private static String brief(JsonNode millis) {

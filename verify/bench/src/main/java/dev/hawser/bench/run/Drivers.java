@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The drivers of one part, which take each step together. */
@@ -24,6 +25,21 @@ final class Drivers implements AutoCloseable {
     private static final int MAX_THREADS_PER_JVM = 8;
 
     private final List<DriverProcess> all = new ArrayList<>();
+
+    private Drivers() {}
+
+    /** Starts a driver for each process, with the JVM options that suit it. */
+    static Drivers oneEach(
+            Plan plan, Access access, long seed, List<Integer> processes, IntFunction<List<String>> jvmOptions) {
+        var drivers = new Drivers();
+        int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, processes.size()));
+        for (int process : processes) {
+            var assignment = new Assignment(plan, access, seed, List.of(process), false);
+            drivers.all.add(
+                    new DriverProcess(assignment, Math.min(MAX_THREADS_PER_JVM, threads), jvmOptions.apply(process)));
+        }
+        return drivers;
+    }
 
     Drivers(Plan plan, Access access, PartSettings settings) {
         Set<Integer> paused = plan.pausedProcesses();

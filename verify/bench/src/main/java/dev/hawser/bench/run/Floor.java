@@ -2,6 +2,7 @@ package dev.hawser.bench.run;
 
 import dev.hawser.bench.floor.FloorProbe;
 import dev.hawser.bench.floor.FloorProbe.ClockReading;
+import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.FloorSample;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Timetable;
@@ -14,8 +15,6 @@ import java.util.function.LongPredicate;
 final class Floor implements AutoCloseable {
     /** For all parts together. Each costs every replica an fsync, on the disk that the real ones wait for. */
     private static final double PROBES_PER_SECOND = 50;
-
-    private static final long IDLE_NANOS = 2 * Timetable.SECOND_NANOS;
 
     /** Enough for the JVMs on the way to have compiled the little that they do. */
     private static final int WARM_UP_PROBES = 300;
@@ -36,16 +35,24 @@ final class Floor implements AutoCloseable {
         firstReading = probe.readClock();
     }
 
+    /** Returns the addresses of the responders beside the hot share's replicas, the leader's first, and notes the leader. */
+    static List<String> routeOf(Placement placement, Responders responders, Measurements measurements) {
+        measurements.note(Figure.HOT_LEADER, placement.hotReplicas().get(0));
+        return placement.hotReplicas().stream()
+                .map(store -> responders.beside(store, placement.addresses().getOrDefault(store, "")))
+                .toList();
+    }
+
     void measureIdle() {
         long startNanos = System.nanoTime();
         measure(measurements.idleFloor, startNanos, dueNanos -> {
-            Waits.until(Math.min(dueNanos, startNanos + IDLE_NANOS));
-            return dueNanos < startNanos + IDLE_NANOS;
+            Waits.until(Math.min(dueNanos, startNanos + Timetable.IDLE_FLOOR_NANOS));
+            return dueNanos < startNanos + Timetable.IDLE_FLOOR_NANOS;
         });
     }
 
     void measureDuring(Timetable timetable) {
-        measure(measurements.floor, timetable.measureNanos(), timetable::await);
+        measure(measurements.floor, timetable.measureNanos(), timetable::awaitMeasured);
     }
 
     /** Puts this part's hot calls on the clock of the leader's machine, where those of all parts can be compared. */

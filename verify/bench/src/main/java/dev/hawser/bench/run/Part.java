@@ -178,11 +178,7 @@ public final class Part {
         if (known == null || plan.workload().hotShare().isEmpty()) {
             return null;
         }
-        Placement placement = Placement.of(hawser, plan.workload());
-        measurements.note(Figure.HOT_LEADER, placement.hotReplicas().get(0));
-        List<String> route = placement.hotReplicas().stream()
-                .map(store -> known.beside(store, placement.addresses().getOrDefault(store, "")))
-                .toList();
+        List<String> route = Floor.routeOf(Placement.of(hawser, plan.workload()), known, measurements);
         return new Floor(route, plan.parts(), measurements);
     }
 

@@ -38,7 +38,7 @@ final class ServerStages {
         Map<URI, String> before = new HashMap<>();
         AtOnce.map(monitors, monitor -> Map.entry(monitor, scrape(monitor, audience)))
                 .forEach(scraped -> before.put(scraped.getKey(), scraped.getValue()));
-        timetable.await(Long.MAX_VALUE);
+        timetable.awaitMeasured(Long.MAX_VALUE);
         AtOnce.map(monitors, monitor -> Map.entry(monitor, scrape(monitor, audience)))
                 .forEach(after -> addGrowth(before.getOrDefault(after.getKey(), ""), after.getValue(), into));
     }

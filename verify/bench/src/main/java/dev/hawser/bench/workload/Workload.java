@@ -40,6 +40,11 @@ public interface Workload {
         return sharesOf(process);
     }
 
+    /** Returns all shares that a process may write at some time. */
+    default List<Integer> writableSharesOf(int process) {
+        return sharesOf(process);
+    }
+
     /** Returns whether the faults that strike consoles apply to a process. */
     default boolean isConsole(int process) {
         return true;

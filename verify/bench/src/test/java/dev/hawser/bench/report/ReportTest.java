@@ -97,6 +97,32 @@ class ReportTest {
     }
 
     @Test
+    void eachEventAnswersForTheSecondsUntilTheNext() {
+        var measurements = new Measurements();
+        measurements.note(Figure.MEASURED_FROM_EPOCH_MILLIS, 1_000_000);
+        for (int second = 0; second < 30; second++) {
+            Bucket calls = measurements.ofSecond("ordinary", second);
+            calls.confirm.recordNanos((second == 10 || second == 11 ? 900 : 20) * MILLI);
+            calls.unfinished.set(second >= 20 ? 3 : 0);
+        }
+        measurements.staleViews.putAll(Map.of(10, 5L, 29, 1L));
+        var plan = new Plan("test", Plan.Kind.PEAK, 1, 2, 1, 0, 10, null, 1, 20);
+        List<Event> events = Event.parse(List.of("1010.5 the leader loses power", "1020.2 partition"));
+
+        JsonNode rows = new Report(new PartResult(plan, 0, 1, measurements), events)
+                .json()
+                .at("/after/events");
+
+        assertThat(rows.at("/0/event").asText()).isEqualTo("the leader loses power");
+        assertThat(rows.at("/0/traffic/ordinary/recoveryMs").asDouble()).isEqualTo(1_500);
+        assertThat(rows.at("/0/traffic/ordinary/unfinished").asLong()).isZero();
+        assertThat(rows.at("/0/viewsCurrentMs").asDouble()).isEqualTo(500);
+        assertThat(rows.at("/1/traffic/ordinary/recoveryMs").asDouble()).isInfinite();
+        assertThat(rows.at("/1/traffic/ordinary/unfinished").asLong()).isEqualTo(30);
+        assertThat(rows.at("/1/viewsCurrentMs").asDouble()).isInfinite();
+    }
+
+    @Test
     void handoffsCountOnlyWhileSomebodyWaitsOnWhicheverPart() throws IOException {
         PartResult first = part(0, 1, 0, Plan.Kind.PEAK);
         PartResult second = part(1, 1, 0, Plan.Kind.PEAK);

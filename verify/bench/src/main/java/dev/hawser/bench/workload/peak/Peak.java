@@ -109,6 +109,18 @@ public final class Peak implements Workload {
     }
 
     @Override
+    public List<Integer> writableSharesOf(int process) {
+        Station station = port.stations.get(process);
+        if (station.role() == Role.READER) {
+            return List.of();
+        }
+        int shift = isConsole(process) ? 1 : 0;
+        List<Integer> shares = new ArrayList<>(port.adjacentYards(station.firstYard(), station.yards() + shift));
+        shares.add(station.berth());
+        return shares;
+    }
+
+    @Override
     public boolean isConsole(int process) {
         return port.stations.get(process).role() == Role.CONSOLE;
     }

@@ -1,0 +1,58 @@
+package dev.hawser.bench.run;
+
+import dev.hawser.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Divides a workload's processes among the machines that have answered the roll call. Every machine works out the same. */
+final class Seating {
+    /** What one machine runs. Parts count from 1, since the chair is part 0. */
+    record Seat(int part, String machine, List<Integer> processes) {}
+
+    private Seating() {}
+
+    /**
+     * Gives each service a machine, the largest to the largest, and with it the console that is next on the ring, so that
+     * each watches the other's commits. The other machines get equal runs of neighbouring consoles.
+     */
+    static List<Seat> of(Workload workload, Map<String, Integer> coresByMachine) {
+        List<String> machines = new ArrayList<>(coresByMachine.keySet());
+        machines.sort(Comparator.<String, Integer>comparing(coresByMachine::get)
+                .reversed()
+                .thenComparing(String::length)
+                .thenComparing(Comparator.naturalOrder()));
+        List<Integer> services = new ArrayList<>();
+        List<Integer> consoles = new ArrayList<>();
+        IntStream.range(0, workload.processes())
+                .forEach(process -> (workload.isConsole(process) ? consoles : services).add(process));
+        if (machines.size() <= services.size()) {
+            throw new RunFailedException("Only " + machines.size() + " machines have come. Each of the "
+                    + services.size() + " services needs one, and the consoles need more.");
+        }
+        services.sort(
+                Comparator.comparingInt(service -> -workload.sharesOf(service).size()));
+
+        List<Seat> seats = new ArrayList<>();
+        for (int service : services) {
+            int next = -Collections.binarySearch(consoles, service) - 1;
+            List<Integer> processes =
+                    consoles.isEmpty() ? List.of(service) : List.of(service, consoles.remove(next % consoles.size()));
+            seats.add(new Seat(seats.size() + 1, machines.get(seats.size()), processes));
+        }
+        // Machines with like names tend to share a host, and to be struck together. They should not share a gateway
+        // too.
+        List<String> rest = machines.subList(services.size(), machines.size());
+        Collections.shuffle(rest, new Random(0));
+        for (int i = 0; i < rest.size(); i++) {
+            List<Integer> run =
+                    consoles.subList(i * consoles.size() / rest.size(), (i + 1) * consoles.size() / rest.size());
+            seats.add(new Seat(seats.size() + 1, rest.get(i), List.copyOf(run)));
+        }
+        return seats;
+    }
+}
