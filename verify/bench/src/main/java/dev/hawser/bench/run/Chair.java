@@ -119,7 +119,7 @@ public final class Chair {
         if (dataset.isLoaded()) {
             audience.onNews("Auditing the data that an earlier run has left");
             var earlier = new Measurements();
-            Map<Integer, Long> tallies = dataset.audit(earlier);
+            Map<Integer, Long> tallies = dataset.audit(cluster, earlier);
             measurements.violations.add(earlier.violations);
             return tallies;
         }
@@ -242,7 +242,7 @@ public final class Chair {
     /** A failed audit is a violation, and must not cost the figures too. */
     private void audit(Dataset dataset, Map<Integer, Long> talliesBefore) {
         try {
-            measurements.evidence.onAudited(talliesBefore, dataset.audit(measurements));
+            measurements.evidence.onAudited(talliesBefore, dataset.audit(cluster, measurements));
             audience.onNews("The data has been audited");
         } catch (RuntimeException failure) {
             measurements.violations.report("the audit failed: " + failure);
