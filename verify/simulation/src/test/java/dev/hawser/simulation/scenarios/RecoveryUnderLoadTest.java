@@ -66,7 +66,7 @@ class RecoveryUnderLoadTest {
         gateway.start();
         story.cluster.awaitReady();
         List<Long> chunks = timesOf(ToHub.CopyChunk.class::isInstance);
-        SimulatedClient reader = story.cluster.newClient(20);
+        SimulatedClient reader = story.cluster.newClient(20, List.of(gateway));
         story.cluster.network().partition(reader.name()::equals, host -> !host.equals(gateway.host()));
         story.await(reader.open(List.of("share0")));
         return (chunks.get(chunks.size() - 1) - chunks.get(0)) / 1_000;
