@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -79,6 +80,7 @@ public final class Report {
                             second -> measurements.ofSecond(traffic, second)));
         }
         putTimeline(json, measurements::totalOfSecond);
+        forEachTraffic(this::putTimeline);
     }
 
     public JsonNode json() {
@@ -260,12 +262,15 @@ public final class Report {
     private void putRecovery() {
         json.set("recoveryFromSecond", number(figure(Figure.RECOVERY_FROM_SECONDS)));
         json.set("recoveryMs", number(recoveryMillis(measurements::totalOfSecond)));
+        forEachTraffic((node, ofSecond) -> node.set("recoveryMs", number(recoveryMillis(ofSecond))));
+    }
+
+    /** Hands over the node and the seconds of each kind of traffic, if there are several kinds. */
+    private void forEachTraffic(BiConsumer<ObjectNode, IntFunction<Bucket>> user) {
         if (measurements.seconds.size() > 1) {
             for (String traffic : new TreeSet<>(measurements.seconds.keySet())) {
-                IntFunction<Bucket> ofSecond = second -> measurements.ofSecond(traffic, second);
-                ObjectNode node = json.withObjectProperty("traffic").putObject(traffic);
-                node.set("recoveryMs", number(recoveryMillis(ofSecond)));
-                putTimeline(node, ofSecond);
+                ObjectNode node = json.withObjectProperty("traffic").withObjectProperty(traffic);
+                user.accept(node, second -> measurements.ofSecond(traffic, second));
             }
         }
     }
