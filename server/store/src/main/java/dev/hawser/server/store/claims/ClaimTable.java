@@ -109,16 +109,6 @@ public final class ClaimTable<H> {
         }
     }
 
-    /** Tells cheaply whether anything is claimed in a share that the attempt touches. */
-    public boolean concerns(Attempt attempt) {
-        for (Part part : attempt.parts()) {
-            if (shares.get(part.share()) != null) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Tells whether any of the attempt's claims might overlap one that is held, without making them. */
     public boolean mayMeet(Attempt attempt) {
         for (Part part : attempt.parts()) {

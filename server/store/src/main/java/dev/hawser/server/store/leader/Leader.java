@@ -140,11 +140,7 @@ public final class Leader {
         } else if (message instanceof ToGroup.Want want) {
             onWant(want);
         } else if (message instanceof ToGroup.QueueForTurn request) {
-            if (turns.queue(lane(server, request.lane()), request)) {
-                context.trace().enter(request.id(), Trace.Stage.LEADER_TURN, request.label());
-                hotObjects.queued(request);
-                recheckAfterMessages();
-            }
+            onQueueForTurn(lane(server, request.lane()), request);
         } else if (message instanceof ToGroup.LeaveTurn leave) {
             turns.leave(leave.id(), leave.request());
             recheckAfterMessages();
@@ -216,6 +212,18 @@ public final class Leader {
 
     public List<GroupReport.SlowHolder> slowHolders(int limit) {
         return turns.slowHolders(limit);
+    }
+
+    private void onQueueForTurn(Mailbox lane, ToGroup.QueueForTurn request) {
+        if (turns.queue(lane, request)) {
+            context.trace().enter(request.id(), Trace.Stage.LEADER_TURN, request.label());
+            hotObjects.queued(request);
+            for (ToLane.HotKey hint : hotKeys.onRequest(request, context.nowMicros())) {
+                meter.noteHot(hint.share());
+                context.courier().send(lane, hint);
+            }
+            recheckAfterMessages();
+        }
     }
 
     /** Closes a time that a view waits for: by a pledge if one reaches so far, or else by a batch. */
@@ -340,11 +348,8 @@ public final class Leader {
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
             context.trace().enter(request.id(), Trace.Stage.LEADER_HOLDER);
-            List<ToLane.HotKey> hints = hotKeys.onGrant(request, nowMicros());
-            if (!hints.isEmpty()) {
+            if (hotKeys.areWrittenBy(request, nowMicros())) {
                 margins.onHotTurn();
-                hints.forEach(hint -> meter.noteHot(hint.share()));
-                hints.forEach(hint -> context.courier().send(lane, hint));
             }
             context.courier().send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
         }

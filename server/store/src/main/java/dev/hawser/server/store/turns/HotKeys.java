@@ -2,7 +2,9 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
@@ -12,14 +14,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the keys that are handed from one process's turn to another's many times a second. Turns on such a key are worth a
- * shortcut to this server. Turns that are as many but scattered are not, as nobody waits long behind them.
+ * Finds the keys on which different processes ask for turns many times a second. Turns on such a key are worth a shortcut to this
+ * server. Turns that are as many but scattered are not, as nobody waits long behind them.
+ *
+ * <p>It counts requests and not grants. A key whose turns have become slow would else lose its shortcuts just when it needs them most.
  */
 public final class HotKeys {
     private static final int MAX_TRACKED = 1024;
     private static final int MAX_CLAIMS_COUNTED = 8;
 
-    /** Each handoff adds some heat, which is counted as the time that it takes to drain away. */
+    /** Each request adds some heat, which is counted as the time that it takes to drain away. */
     private static final int HOT_TICKS = 5;
 
     private static final int MAX_HEAT_TICKS = 30;
@@ -29,17 +33,17 @@ public final class HotKeys {
     private final Silence silence;
     private final long gapMicros;
 
-    /** The claim that was granted longest ago comes first. */
+    /** The claim that was asked for longest ago comes first. */
     private final Map<Claim, Heat> heats = new LinkedHashMap<>();
 
-    /** A key gets hot while its handoffs are less than the gap apart. */
+    /** A key gets hot while the requests for it are less than the gap apart. */
     public HotKeys(long gapMicros, Silence silence) {
         this.silence = silence;
         this.gapMicros = gapMicros;
     }
 
-    /** Counts a grant, and returns the hints for those keys that the turn writes and that are hot. */
-    public List<ToLane.HotKey> onGrant(ToGroup.QueueForTurn turn, long nowMicros) {
+    /** Counts a request, and returns the hints for those keys that the turn writes and that are hot. */
+    public List<ToLane.HotKey> onRequest(ToGroup.QueueForTurn turn, long nowMicros) {
         List<ToLane.HotKey> hot = new ArrayList<>(0);
         int counted = 0;
         for (Claim claim : turn.claims()) {
@@ -53,14 +57,32 @@ public final class HotKeys {
         return hot;
     }
 
+    /** Tells whether one of a turn's first writes is to a hot key. */
+    public boolean areWrittenBy(ToGroup.QueueForTurn turn, long nowMicros) {
+        return turn.claims().stream()
+                .filter(claim -> claim.mode() == Claim.Mode.WRITE)
+                .limit(MAX_CLAIMS_COUNTED)
+                .anyMatch(claim -> isHot(claim, nowMicros));
+    }
+
     /** Tells whether one of an attempt's first writes is to a hot key. */
     public boolean areWrittenBy(Attempt attempt, long nowMicros) {
-        return attempt.parts().stream()
-                .flatMap(part ->
-                        part.writes().stream().map(write -> new Claim(part.share(), write.key(), Claim.Mode.WRITE)))
-                .limit(MAX_CLAIMS_COUNTED)
-                .map(heats::get)
-                .anyMatch(heat -> heat != null && heat.coldAtMicros - nowMicros > silence.microsOf(HOT_TICKS));
+        int counted = 0;
+        for (Part part : attempt.parts()) {
+            for (Write write : part.writes()) {
+                if (counted++ == MAX_CLAIMS_COUNTED) {
+                    return false;
+                } else if (isHot(new Claim(part.share(), write.key(), Claim.Mode.WRITE), nowMicros)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean isHot(Claim claim, long nowMicros) {
+        Heat heat = heats.get(claim);
+        return heat != null && heat.coldAtMicros - nowMicros > silence.microsOf(HOT_TICKS);
     }
 
     private long warm(Claim claim, long origin, long nowMicros) {

@@ -51,7 +51,7 @@ final class Threats {
      */
     @Nullable
     Obstacle longTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
-        if (!queues.grantedLongClaims.concerns(attempt) || (own != null && own.hasBeenGranted())) {
+        if (!queues.grantedLongClaims.mayMeet(attempt) || (own != null && own.hasBeenGranted())) {
             return null;
         }
         for (Claim claim : claimsToLookUp(attempt, queues.grantedLongClaims)) {
@@ -68,7 +68,7 @@ final class Threats {
     Set<Seniority> threatenedAtFront() {
         Set<Seniority> threatened = new HashSet<>();
         for (Command.Validate admitted : admittedAttempts.get()) {
-            if (!queues.frontClaims.concerns(admitted.attempt())) {
+            if (!queues.frontClaims.mayMeet(admitted.attempt())) {
                 continue;
             }
             boolean leavesMarks = admitted.leavesMarks();

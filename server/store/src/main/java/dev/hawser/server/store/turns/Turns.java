@@ -137,9 +137,9 @@ public final class Turns {
         lapsed.forEach(id -> leave(id, Integer.MAX_VALUE));
     }
 
-    /** Tells cheaply whether anybody queues in a share that the attempt touches. */
+    /** Tells cheaply whether anybody may be queueing for a key that the attempt uses. */
     public boolean concern(Attempt attempt) {
-        return queues.allClaims.concerns(attempt);
+        return queues.allClaims.mayMeet(attempt);
     }
 
     /** Returns the older or long turn that the attempt must give way to, or null. */
@@ -155,9 +155,15 @@ public final class Turns {
             return;
         }
         passOver();
-        Set<Seniority> threatened = threats.threatenedAtFront();
+        // This looks at every attempt on its way into the log, so it is put off until some ticket has nothing else to
+        // wait for.
+        Set<Seniority> threatened = null;
         for (Ticket ticket : List.copyOf(queues.atFront)) {
-            if (!threatened.contains(ticket.seniority) && isClear(ticket) && queues.tryGrant(ticket)) {
+            if (!isClear(ticket)) {
+                continue;
+            }
+            threatened = threatened == null ? threats.threatenedAtFront() : threatened;
+            if (!threatened.contains(ticket.seniority) && queues.tryGrant(ticket)) {
                 ticket.grantedAtMicros = host.nowMicros();
                 ticket.freshTime = latestWrite(ticket.claims(), Claim.Mode.READ);
                 leases.start(ticket);

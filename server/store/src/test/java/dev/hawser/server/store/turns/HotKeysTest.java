@@ -18,31 +18,33 @@ class HotKeysTest {
     private long nowMicros;
 
     @Test
-    void aKeyThatIsHandedOnOftenIsHotUntilThatStops() {
+    void aKeyThatIsAskedForOftenIsHotUntilThatStops() {
         for (int turn = 0; turn < 20; turn++) {
-            grantAfter(10, turn, "header");
+            requestAfter(10, turn, "header");
         }
-        assertThat(grantAfter(10, 20, "header")).extracting(ToLane.HotKey::key).containsExactly(Key.of("header"));
+        assertThat(requestAfter(10, 20, "header"))
+                .extracting(ToLane.HotKey::key)
+                .containsExactly(Key.of("header"));
 
-        assertThat(grantAfter(1_000, 21, "header")).isEmpty();
+        assertThat(requestAfter(1_000, 21, "header")).isEmpty();
     }
 
     @Test
     void manyTurnsOnScatteredKeysMakeNoneHot() {
         var random = new Random(1);
         for (int turn = 0; turn < 10_000; turn++) {
-            assertThat(grantAfter(1, turn, "entry" + random.nextInt(256))).isEmpty();
+            assertThat(requestAfter(1, turn, "entry" + random.nextInt(256))).isEmpty();
         }
     }
 
     @Test
     void oneProcessCannotKeepAKeyHotByItself() {
         for (int turn = 0; turn < 100; turn++) {
-            assertThat(grantAfter(1, 7, "header")).isEmpty();
+            assertThat(requestAfter(1, 7, "header")).isEmpty();
         }
     }
 
-    private List<ToLane.HotKey> grantAfter(long millis, long origin, String key) {
+    private List<ToLane.HotKey> requestAfter(long millis, long origin, String key) {
         nowMicros += Micros.ofMillis(millis);
         var claim = new Claim(1, Key.of(key), Claim.Mode.WRITE);
         var turn = new ToGroup.QueueForTurn(
@@ -57,6 +59,6 @@ class HotKeysTest {
                 0,
                 "",
                 List.of(claim));
-        return hotKeys.onGrant(turn, nowMicros);
+        return hotKeys.onRequest(turn, nowMicros);
     }
 }
