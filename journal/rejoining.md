@@ -32,6 +32,12 @@ incarnations that voted count at once in that term. Staggered restarts and mixes
 **A floor** covers old memberships. Servers that left a group and start afresh, or a sole founder halfway through replaying the history, could otherwise be
 "everyone" by a membership that is long gone. A replica durably notes how far the log is known to have reached, and backs no shorter one while it rejoins.
 
+**The directory keeps a floor too.** A [later reading](review.md#a-reading-of-the-log-replication-and-the-engine) saw that a leaver's floor goes with its disk, and that nobody thinks twice about the disk of a server
+which no longer votes. If that server was made a holder again, then it, a voter with an empty disk and a server that had been down since before the move were "everyone". In the simulation they replaced the group's log with the
+absentee's, and the one replica with all commits stopped. Now the leader reports its position when the voters settle, and a replica with an empty disk starts with that floor. It took the place of the flag that a group has had a leader.
+We considered counting empty disks as damaged ones, which would also have stopped this. But that covers no case in which just half of four voters are empty, and it would have ended the stand-in that starts a group without force.
+A floor from a history that an operator has given up would stop every later cold start, so a replica that votes lowers its floor to its own log.
+
 The price: three replicas with one down cannot take a restart of another, and the argument above is not a proof.
 
 **A model later found a hole in it** ([models](models.md#what-they-found)). A vote says that its voter has left all earlier terms, but not that it has stayed out of later ones since.

@@ -1,6 +1,7 @@
 package dev.hawser.replication;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.log.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,10 +15,10 @@ public interface ReplicaHost {
      * machine hears nothing within the call.
      *
      * @param founders the group's first voters, which never change; a server outside them joins as a newcomer
-     * @param mayBeNew whether the group may start although every founder's disk is empty, which is so only until it
-     *     is known to have had a leader
+     * @param floor how far the group's log is known to be committed. A replica with an empty disk backs no log that ends
+     *     earlier, so a group starts from empty disks only while this is {@link Position#START}
      */
-    Replica start(int group, List<Integer> founders, boolean mayBeNew, Loop loop, StateMachine machine);
+    Replica start(int group, List<Integer> founders, Position floor, Loop loop, StateMachine machine);
 
     /** Stops all replicas and closes the files. Any thread may call it. */
     CompletableFuture<Void> close();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.log.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,23 @@ class MovingTest {
 
         cluster.node(2).discardAndStartAfresh(0);
         cluster.node(3).discardAndStartAfresh(0);
+        cluster.network().heal();
+        cluster.runMillis(5_000);
+
+        assertThat(cluster.node(1).status().leader()).isZero();
+    }
+
+    @Test
+    void serversThatLeftCannotReviveTheGroupWithNewDisksEither() {
+        cluster.network().isolate(1);
+        cluster.await("a new leader", () -> cluster.node(2).ledger().isLeading());
+        cluster.moveTo(0, List.of(4, 5, 6));
+        ReplicaStatus settled = cluster.awaitLeader().status();
+        cluster.setFloor(new Position(settled.term(), settled.appliedIndex()));
+        cluster.commit(5);
+
+        cluster.node(2).restartWith(new MemoryDisk());
+        cluster.node(3).restartWith(new MemoryDisk());
         cluster.network().heal();
         cluster.runMillis(5_000);
 

@@ -9,6 +9,7 @@ import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Network;
 import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -200,6 +201,18 @@ class RejoiningTest {
 
         cluster.node(1).replica().forceRejoin();
         cluster.node(2).replica().forceRejoin();
+
+        cluster.commit(1);
+    }
+
+    @Test
+    void theFloorOfALogThatWasGivenUpDoesNotStopTheNextColdStart() {
+        cluster.setFloor(new Position(9, 1_000));
+        cluster.node(3).restartWith(new MemoryDisk());
+        cluster.awaitCaughtUp(3);
+        cluster.runMillis(200);
+
+        cluster.nodes().forEach(Node::restart);
 
         cluster.commit(1);
     }

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Provenance.Phase;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import java.util.HashMap;
@@ -169,17 +170,17 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** A group's leader says that the group has exactly the voters that this move wanted. */
-    record Settle(int group, int move) implements Command {
+    /** A group's leader says that the group has exactly the voters that this move wanted, as of a committed position. */
+    record Settle(int group, int move, Position reached) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             GroupEntry entry = state.layout().group(group);
-            return entry.move() == move ? state.with(entry.settled()) : state;
+            return entry.move() == move ? state.with(entry.settled(reached)) : state;
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(9).writeVarint(group).writeVarint(move);
+            reached.write(out.writeByte(9).writeVarint(group).writeVarint(move));
         }
     }
 
@@ -339,7 +340,7 @@ public sealed interface Command extends Message {
             case 6 -> new GrowTo(in.readInt());
             case 7 -> new Move(in.readInt(), in.readInt(), in.readInt());
             case 8 -> new Prefer(in.readInt(), in.readInt());
-            case 9 -> new Settle(in.readInt(), in.readInt());
+            case 9 -> new Settle(in.readInt(), in.readInt(), Position.read(in));
             case 10 -> new Release(in.readInt(), in.readInt());
             case 11 -> new BeginRestore(in.readLong(), in.readVarint());
             case 12 -> new FinishRestore(in.readLong());

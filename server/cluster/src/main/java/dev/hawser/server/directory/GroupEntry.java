@@ -2,6 +2,7 @@ package dev.hawser.server.directory;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Position;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,7 +15,8 @@ import java.util.stream.Stream;
  *
  * @param founders the first voters, starting with the one that should win the first election
  * @param bornAfter no id born up to this time may commit here, as it may have been resolved before the group existed
- * @param led whether the group is known to have had a leader, after which it never starts from empty disks
+ * @param floor how far its log was committed when its voters last settled. A replica with an empty disk backs no shorter log, or it
+ *     could help a server that was away for long to revive the group with the voters that it once had
  * @param move counts the changes of {@code wanted}
  * @param holders the servers that run a replica
  */
@@ -22,7 +24,7 @@ public record GroupEntry(
         int number,
         List<Integer> founders,
         long bornAfter,
-        boolean led,
+        Position floor,
         int preferredLeader,
         int move,
         List<Integer> wanted,
@@ -31,7 +33,13 @@ public record GroupEntry(
 
     static GroupEntry founded(int number, List<Integer> founders, long bornAfter) {
         List<Integer> sorted = founders.stream().sorted().toList();
-        return new GroupEntry(number, founders, bornAfter, false, founders.get(0), 0, sorted, sorted, List.of());
+        return new GroupEntry(
+                number, founders, bornAfter, Position.START, founders.get(0), 0, sorted, sorted, List.of());
+    }
+
+    /** Tells whether the group is known to have had a leader, after which it never starts from empty disks. */
+    public boolean led() {
+        return floor.index() > 0;
     }
 
     /** Tells whether the voters may differ from those wanted. */
@@ -40,27 +48,27 @@ public record GroupEntry(
     }
 
     GroupEntry preferring(int leader) {
-        return new GroupEntry(number, founders, bornAfter, led, leader, move, wanted, holders, leaving);
+        return new GroupEntry(number, founders, bornAfter, floor, leader, move, wanted, holders, leaving);
     }
 
     GroupEntry replacing(int from, int to) {
         List<Integer> next = union(without(wanted, List.of(from)), List.of(to));
         return new GroupEntry(
-                number, founders, bornAfter, led, preferredLeader, move + 1, next, union(holders, next), leaving);
+                number, founders, bornAfter, floor, preferredLeader, move + 1, next, union(holders, next), leaving);
     }
 
-    GroupEntry settled() {
+    GroupEntry settled(Position reached) {
         List<Integer> nowLeaving = union(leaving, without(holders, wanted));
-        return new GroupEntry(number, founders, bornAfter, true, preferredLeader, move, wanted, wanted, nowLeaving);
+        return new GroupEntry(number, founders, bornAfter, reached, preferredLeader, move, wanted, wanted, nowLeaving);
     }
 
     GroupEntry releasedBy(int server) {
         List<Integer> stillLeaving = without(leaving, List.of(server));
-        return new GroupEntry(number, founders, bornAfter, led, preferredLeader, move, wanted, holders, stillLeaving);
+        return new GroupEntry(number, founders, bornAfter, floor, preferredLeader, move, wanted, holders, stillLeaving);
     }
 
     void write(ByteWriter out) {
-        out.writeVarint(number).writeInts(founders).writeVarint(bornAfter).writeBoolean(led);
+        floor.write(out.writeVarint(number).writeInts(founders).writeVarint(bornAfter));
         out.writeVarint(preferredLeader).writeVarint(move);
         out.writeInts(wanted).writeInts(holders).writeInts(leaving);
     }
@@ -70,7 +78,7 @@ public record GroupEntry(
                 in.readInt(),
                 in.readList(ByteReader::readInt),
                 in.readVarint(),
-                in.readBoolean(),
+                Position.read(in),
                 in.readInt(),
                 in.readInt(),
                 in.readList(ByteReader::readInt),

@@ -44,7 +44,7 @@ final class LocalReplica {
         loop.execute(() -> {
             GroupService service = services.create(group, loop);
             var rounds = new RoundTimer(service.machine(), loop, meters);
-            Replica replica = host.start(group.number(), group.founders(), !group.led(), loop, rounds);
+            Replica replica = host.start(group.number(), group.founders(), group.floor(), loop, rounds);
             service.start(rounds.timing(replica));
             supervisor.complete(new ReplicaSupervisor(control, group.number(), loop, service, replica, this::onStatus));
         });

@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicaStatus.Role;
+import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
@@ -137,14 +138,16 @@ final class ReplicaSupervisor {
     }
 
     private void step(Directory fresh) {
-        if (closed || replica.status().role() != Role.LEADER) {
+        ReplicaStatus status = replica.status();
+        if (closed || status.role() != Role.LEADER) {
             return;
         }
         GroupEntry entry = fresh.layout().group(group);
-        if (!hasWantedVoters(replica.status(), entry)) {
+        if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
         } else if (!entry.led() || entry.isMoving()) {
-            var settle = new Command.Settle(group, entry.move());
+            // A leader has applied the entry that opened its term, so the last that it has applied is of that term.
+            var settle = new Command.Settle(group, entry.move(), new Position(status.term(), status.appliedIndex()));
             settling.run(answer -> control.loop().execute(() -> control.client().submit(settle, answer.on(loop))));
         }
     }

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.DirectoryState;
@@ -221,7 +222,7 @@ final class ModelCluster {
             sharesMoved++;
         }
         for (GroupEntry group : layout().groups()) {
-            state = new Command.Settle(group.number(), group.move()).applyTo(state);
+            state = new Command.Settle(group.number(), group.move(), new Position(1, 1)).applyTo(state);
             for (int server : layout().group(group.number()).leaving()) {
                 state = new Command.Release(group.number(), server).applyTo(state);
             }

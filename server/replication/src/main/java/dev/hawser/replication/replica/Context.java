@@ -2,6 +2,7 @@ package dev.hawser.replication.replica;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.wal.GroupLog;
@@ -22,7 +23,6 @@ final class Context {
     final GuardedDisk disk;
     final long incarnation;
 
-    private boolean mayBeNew;
     private boolean rejoining = true;
     private boolean completing;
     private long listenedMicros;
@@ -30,14 +30,7 @@ final class Context {
     private Runnable settle = () -> {};
     private boolean stopped;
 
-    Context(
-            int group,
-            ReplicationSettings settings,
-            Loop loop,
-            Mesh mesh,
-            GroupLog log,
-            GuardedDisk disk,
-            boolean mayBeNew) {
+    Context(int group, ReplicationSettings settings, Loop loop, Mesh mesh, GroupLog log, GuardedDisk disk) {
         this.group = group;
         this.self = mesh.self();
         this.settings = settings;
@@ -45,7 +38,6 @@ final class Context {
         this.mesh = mesh;
         this.log = log;
         this.disk = disk;
-        this.mayBeNew = mayBeNew;
         this.incarnation = loop.random().nextLong();
         this.lastTickMicros = loop.nowMicros();
     }
@@ -66,19 +58,14 @@ final class Context {
         }
     }
 
-    boolean mayBeNew() {
-        return mayBeNew;
-    }
-
     /** Stops holding the data that was dropped against this replica. It still waits for all the other voters. */
     void acceptLoss() {
-        mayBeNew = true;
+        log.lowerFloor(Position.START);
         log.markComplete(() -> {});
     }
 
     void force() {
         rejoining = false;
-        mayBeNew = true;
     }
 
     /** Returns the time that this replica has been able to listen. Its own pauses are not the others' silence. */

@@ -39,7 +39,6 @@ final class Election {
     /** Tells whether a replica with these members and this log may become the leader. */
     static boolean mayStand(Context context, Members members, Position last) {
         return members.voters().contains(context.self)
-                && (last.index() > 0 || context.mayBeNew())
                 && mayBack(context, last)
                 && !(members.isSoleVoter(context.self) && context.log.isIncomplete());
     }

@@ -10,6 +10,7 @@ import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointFolder;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.wal.GroupLog;
 import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.wal.HardState;
@@ -101,7 +102,7 @@ public final class Host implements ReplicaHost {
 
     @Override
     public synchronized Replica start(
-            int group, List<Integer> founders, boolean mayBeNew, Loop loop, StateMachine machine) {
+            int group, List<Integer> founders, Position floor, Loop loop, StateMachine machine) {
         invariant(!running.containsKey(group), "group %s runs once", group);
         Stored found = stored.remove(group);
         if (found == null) {
@@ -115,7 +116,7 @@ public final class Host implements ReplicaHost {
             }
         }
         var log = new GroupLog(wal, group, found.state());
-        var context = new Context(group, settings, loop, mesh, log, guarded, mayBeNew);
+        var context = new Context(group, settings, loop, mesh, log, guarded);
         var replica = new RaftReplica(
                 context,
                 machine,
@@ -126,7 +127,7 @@ public final class Host implements ReplicaHost {
             return replica;
         }
         running.put(group, replica);
-        replica.start(new Members(founders, List.of()), found);
+        replica.start(new Members(founders, List.of()), floor, found);
         return replica;
     }
 

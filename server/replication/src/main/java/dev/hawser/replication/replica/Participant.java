@@ -141,6 +141,11 @@ final class Participant implements Raft.Sender {
             election.tick();
         }
         receiver.tick();
+        if (!context.isRejoining()) {
+            // A log that votes can end below its floor only if an operator has made the group go on without some
+            // commits.
+            context.log.lowerFloor(last());
+        }
     }
 
     /** Returns what tells each server that waits to hear from this replica that it lives. */

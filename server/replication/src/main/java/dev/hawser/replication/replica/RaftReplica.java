@@ -42,6 +42,7 @@ final class RaftReplica implements Replica {
     private @Nullable Participant participant;
     private @Nullable Timer ticks;
     private Members founders = new Members(List.of(), List.of());
+    private Position floor = Position.START;
     private Position recoveredLast = Position.START;
     private boolean discarded;
 
@@ -62,8 +63,9 @@ final class RaftReplica implements Replica {
         return context.loop;
     }
 
-    void start(Members founders, Host.Stored stored) {
+    void start(Members founders, Position floor, Host.Stored stored) {
         this.founders = founders;
+        this.floor = floor;
         List<Entry> entries = stored.entries();
         if (!entries.isEmpty()) {
             recoveredLast = entries.get(entries.size() - 1).position();
@@ -134,6 +136,10 @@ final class RaftReplica implements Replica {
         if (entries.isEmpty()) {
             // The log does not lead up to the checkpoint, so the next entry must not be read as following the log.
             context.log.replaceAll(List.of());
+        }
+        if (entries.isEmpty() && checkpoint.index() == 0) {
+            // The disk may have replaced one that had a floor.
+            context.log.raiseFloor(floor);
         }
         int checkpointTerm = checkpoint.header().last().term();
         if (context.log.state().term() < checkpointTerm) {

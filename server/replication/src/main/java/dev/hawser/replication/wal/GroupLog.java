@@ -47,9 +47,20 @@ public final class GroupLog {
     /** Notes that every log from which the group may go on ends at or after this position. */
     public void raiseFloor(Position floor) {
         if (state.floor().isBefore(floor)) {
-            state = new HardState(state.term(), state.votedFor(), state.soleVoter(), false, floor);
-            changed = true;
+            setFloor(floor);
         }
+    }
+
+    /** Notes that an operator has given up what lay beyond this position. */
+    public void lowerFloor(Position floor) {
+        if (floor.isBefore(state.floor())) {
+            setFloor(floor);
+        }
+    }
+
+    private void setFloor(Position floor) {
+        state = new HardState(state.term(), state.votedFor(), state.soleVoter(), false, floor);
+        changed = true;
     }
 
     public void append(Entry entry) {

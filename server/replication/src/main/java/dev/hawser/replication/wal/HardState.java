@@ -10,7 +10,7 @@ import dev.hawser.replication.log.Position;
  * @param votedFor whom it voted for in the term, or 0
  * @param soleVoter whether no other server is sure to have the log, so that damage cannot be repaired
  * @param discarded whether the replica has left this server
- * @param floor how far the group's log is known to have reached, though this replica has discarded it or is still
+ * @param floor how far the group's log is known to have reached, though this replica has discarded it, lost it or is still
  *     fetching it. While rejoining it backs no log that ends earlier, or those who were the members back then could
  *     revive the group as it was.
  */

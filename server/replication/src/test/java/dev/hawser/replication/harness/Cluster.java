@@ -3,10 +3,13 @@ package dev.hawser.replication.harness;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.log.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -19,6 +22,7 @@ public final class Cluster {
     private final int founderCount;
     private final List<Node> nodes = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
+    private final Map<Integer, Position> floors = new TreeMap<>();
     private boolean hasKeepAliveLoops;
 
     /** Makes servers 1 to {@code servers}, not started yet, of which the first few found each group. */
@@ -83,6 +87,16 @@ public final class Cluster {
         return IntStream.range(0, founderCount)
                 .mapToObj(i -> 1 + (group + i) % founderCount)
                 .toList();
+    }
+
+    /** Returns the floor with which replicas start. Unless a test has set one, it says only whether the group has ever committed. */
+    Position floor(int group) {
+        return floors.getOrDefault(group, history(group).size() == 0 ? Position.START : new Position(0, 1));
+    }
+
+    /** Sets the floor of group 0, as the directory does at the end of a move. */
+    public void setFloor(Position floor) {
+        floors.put(0, floor);
     }
 
     public List<Node> nodes() {

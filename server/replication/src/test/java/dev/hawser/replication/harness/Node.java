@@ -146,7 +146,6 @@ public final class Node {
     }
 
     private Replica startReplica(int group) {
-        return host().start(
-                        group, cluster.founders(group), cluster.history(group).size() == 0, loop, ledger(group));
+        return host().start(group, cluster.founders(group), cluster.floor(group), loop, ledger(group));
     }
 }

@@ -146,6 +146,43 @@ class DirectoryTest {
     }
 
     @Test
+    void emptyDisksDoNotHelpAnAbsenteeReviveAGroupAsItOnceWas() {
+        // While server 1 is down, server 4 takes the place of server 3, whose disk is then replaced.
+        var site = Site.running(3, 1, "", "", "");
+        site.crash(1);
+        site.add(4, "");
+        site.runFor(10);
+        site.admin("drain", Order.forServer(3));
+        site.awaitStatus(status -> site.groupsOn(3).isEmpty());
+        site.crash(3);
+        site.wipe(3);
+        site.start(3);
+        site.create(2, "yard");
+
+        // Server 3 is to take the place of server 1. Before it has heard from a leader, one of the three voters loses
+        // its disk.
+        Runnable mendThird = site.loseRaftMessagesTo(3);
+        site.admin("undrain", Order.forServer(3));
+        site.admin("drain", Order.forServer(1));
+        site.awaitStatus(status -> site.groupsOn(3).size() == 2);
+        site.crash(2);
+        site.wipe(2);
+        site.start(2);
+        site.runFor(3);
+        Runnable mendFourth = site.isolate(4);
+        mendThird.run();
+
+        // Servers 1 to 3 are all the voters that server 1 knows of, and it has the longest log among them.
+        site.start(1);
+        site.runFor(5);
+        assertThat(List.of(1, 2, 3)).allMatch(server -> site.groupsLedBy(server) == 0, "leads no group");
+
+        mendFourth.run();
+        assertThat(site.settle().problems()).isEmpty();
+        assertThat(site.list(3)).containsExactly("yard");
+    }
+
+    @Test
     void aForcedDirectoryGoesOnFromTheNewestCopyAndReusesNoShareId() {
         var site = Site.running(1, 3, "", "", "");
         site.create(2, "yard", "berth");

@@ -36,9 +36,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -55,9 +53,11 @@ final class Site {
     private final Map<Integer, Member> members = new TreeMap<>();
     private final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
     private final Map<Integer, Running> running = new TreeMap<>();
-    private final Set<Integer> starved = new TreeSet<>();
 
-    private record Starving(Mesh mesh, Set<Integer> starved) implements Mesh {
+    /** By server, the size from which Raft's messages to it are lost. */
+    private final Map<Integer, Integer> starved = new TreeMap<>();
+
+    private record Starving(Mesh mesh, Map<Integer, Integer> starved) implements Mesh {
         @Override
         public int self() {
             return mesh.self();
@@ -65,7 +65,8 @@ final class Site {
 
         @Override
         public void send(Mailbox to, byte[] message) {
-            if (to.kind() != Mailbox.Kind.RAFT || message.length < 128 || !starved.contains(to.server())) {
+            if (to.kind() != Mailbox.Kind.RAFT
+                    || message.length < starved.getOrDefault(to.server(), Integer.MAX_VALUE)) {
                 mesh.send(to, message);
             }
         }
@@ -186,7 +187,13 @@ final class Site {
 
     /** Lets a server's replicas hear their leaders, but get no large entry. Returns what mends it. */
     Runnable loseLargeRaftMessagesTo(int id) {
-        starved.add(id);
+        starved.put(id, 128);
+        return () -> starved.remove(id);
+    }
+
+    /** Keeps a server's replicas from hearing the others at all. Returns what mends it. */
+    Runnable loseRaftMessagesTo(int id) {
+        starved.put(id, 0);
         return () -> starved.remove(id);
     }
 
