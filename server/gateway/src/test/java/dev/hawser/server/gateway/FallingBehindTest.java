@@ -103,6 +103,27 @@ class FallingBehindTest {
         assertThat(back.counters(yard)).isEqualTo(Map.of("kept", 1L));
     }
 
+    /** A net change means a look at every object of the share, and after an outage every process would need one. */
+    @Test
+    void aTailDoesNotAgeWhileItsGroupIsDown() {
+        ScriptedProcess process = scene.process(yard, berth);
+        scene.first.up = false;
+        scene.runMillis(100);
+        scene.second.commit(berth, set("last", 1));
+        scene.second.up = false;
+        scene.runMillis(20_000);
+        assertThat(process.counters(berth)).isEmpty();
+
+        scene.first.up = true;
+        scene.second.up = true;
+        scene.runMillis(1_000);
+        ScriptedProcess back = process.resume();
+        scene.runMillis(100);
+
+        assertThat(back.counters(berth)).containsKey("last");
+        assertThat(back.sections).containsOnly(ENTRIES);
+    }
+
     @Test
     void aResumedSessionGetsNoFrameUntilAllItsSharesAreReady() {
         ScriptedProcess away = scene.process(yard, berth);

@@ -18,7 +18,7 @@ final class TailPolicy {
     private final int tailTicks;
     private final int youngTicks;
 
-    /** The closed time at each of the last ticks. Cluster time itself can jump, so it does not measure age. */
+    /** The closed time at each of the last ticks at which it had moved. Cluster time itself can jump, so it does not measure age. */
     private final long[] closedAtTick;
 
     private int newest;
@@ -36,9 +36,15 @@ final class TailPolicy {
         return (int) Math.min(HARD_LIMIT_BYTES, Math.max(settings.tailBytes(), fairBytes));
     }
 
+    /**
+     * A tail does not grow while its group is down, and does not age either. The views stopped a little short of its end, so to fold
+     * it would leave each of them needing a net change, all at the moment when the group returns.
+     */
     void tick(long closed) {
-        newest = (newest + 1) % closedAtTick.length;
-        closedAtTick[newest] = closed;
+        if (closed != closedAtTick[newest]) {
+            newest = (newest + 1) % closedAtTick.length;
+            closedAtTick[newest] = closed;
+        }
     }
 
     /** Returns the time up to which the tail should be folded. */
