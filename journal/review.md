@@ -165,3 +165,40 @@ Two things were left. Shares that return together stay out together, if one of t
 | The audit's judge of watchers | An unavailable share excused silence about a commit even in the shares that the view held. It no longer does. `DoctoredRecordTest`. |
 | `NobodyStarvesTest` | Its 3 s body moved to `SlowHolderTest` with the same bounds, but under a longer limit on turns. With the default limit such a body is now refused unless it says that it is long. |
 | `StalledLinkTest`, `InterruptedCommitTest` | **Weaker, as the system is.** Without relays, a part that is not delivered aborts its commit, and holds views for up to 750 ms where it was 250 ([deleting](deleting-on-the-servers.md)). |
+
+## A reading of the log, replication and the engine
+
+Somebody who had written none of it read the write-ahead log and its recovery, all of `replication` beside MicroRaft's own sources, the `safety` packages, feeds, the hub, frames, the directory's commands, and the views, shortcuts and
+outcomes of both clients. It found one way to lose commits.
+
+- **Empty disks could revive a group as it once was.** A server that leaves a group keeps a floor, but only on its own disk. Let server 1 be down while 4 takes the place of 3, and let 3 then get a new disk. If 3 became a holder again and
+  2 lost its disk, then 1 came back to all the voters that it knew of, and won unanimously. Only one voter had lost data, and yet the group went on from 1's log, and 4 stopped. The directory now keeps the floor ([rejoining](rejoining.md)).
+  `DirectoryTest` tells that story on whole servers, and `MovingTest` on replicas. The storm cannot reach it, as it counts a wiped server among the forgetful until that votes again, which one that has left never does.
+
+One case remains. An empty replica takes the floor from the first directory that it hears of, and the floor rises only when a move has ended. So two empty disks can still do this if both hear only from the absentee, or both were holders in the same unfinished move.
+
+The other suspicions were settled by reading, except where a run is named.
+
+| Suspicion | Why not |
+|---|---|
+| A newcomer that replays the log through a time when it was the sole voter elects itself. | The library does that at its start only for a founder, which gets a placeholder. Otherwise it takes a timer, and the floor holds those. |
+| Learners upset the library's count, or acknowledgements from before a change to four voters commit on two. | It counts voters only, and such acknowledgements lie below the change. The storm was also run with 2, 4 and 7 replicas, more moves and 90 faults: 1,500 seeds of each of its three kinds passed. |
+| The library's snapshot lets a leader count entries that it has not synced. | That goes through the same submitted task as every other count, and the task runs only when the whole log is durable. |
+| A restarted node takes a change of members for committed that is not. | It does so only for a change that has another after it, and a leader appends the second only once the first has committed. |
+| Stale entries follow a checkpoint that was fetched just before a crash. | They are kept only if the log has the checkpoint's own last entry, or begins just after it, which takes a release that follows the truncation. |
+| A retired segment held a truncation that an older one needs. | Segments go oldest first, and each is gone for good before the next. |
+| A pledge is undone by a later feed, a parked commit, a seal or a new leader. | Each lies in a batch whose stamp is no lower than the pledge. |
+| Replicas disagree after a checkpoint, through `Effort`, `Rehearsal` or the ledger's blocks. | Claims are counted and searched in the order of their holders, blocks are cut alike, and `largestBytes` only spares a look-up. |
+| An overtaken `Follow` sets an older filter, and a share's entries are missed. | The hub takes such a feed for lost. |
+| The main session's frame starts above the view, or a share joins below it, while a shortcut is ahead. | The gateway skips only to a view that the process has named, and nothing is taken ahead during a frame or an open. The TypeScript client has the same conditions. |
+| A net change differs from its entries where patches, adds and deletes meet on a key. | A patch and an add are never combined, the base's deletes go first, and the client's sort keeps the order within a key. |
+| A frame that turns from entries to a net change hides a parked commit. | Any section that is not entries makes the whole frame a catch-up. |
+| A gateway refuses as expired a copy of an attempt that has committed. | The process counts that as one copy's refusal, and the earlier copy keeps the outcome unknown. |
+| `heardThrough` passes a commit in a share that is aside. | It could, but the id then resolves as expired after an hour and not a day, and never wrongly. |
+
+### The tests that were changed meanwhile
+
+| Test | Verdict |
+|---|---|
+| The audit's `Aftermath`, and its deadline for a slow body | Looser in three places where it had contradicted the documents. Each allowance needs evidence from the caller's own connection, and has a doctored record. That for a process which has just woken does not ask which share the call used. |
+| `RecoveryUnderLoadTest`'s reader is given only the gateway that it can reach | As strict. The time is still taken from the first chunk to the last. |
