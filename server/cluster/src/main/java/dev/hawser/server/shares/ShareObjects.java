@@ -1,5 +1,7 @@
 package dev.hawser.server.shares;
 
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
@@ -24,6 +26,8 @@ public final class ShareObjects {
 
     /** A collector gives a large array whole regions of the heap, and may waste as much again. */
     private static final int LARGE_OBJECT_BYTES = 128 << 10;
+
+    private static final Key AFTER_ALL_TIMES = timeFirst(Long.MAX_VALUE, Key.EMPTY);
 
     private final TreeEditor<Stored> objects = new TreeEditor<>(Stored::time);
     private final TreeEditor<Long> deleteTimes = new TreeEditor<>(Long::longValue);
@@ -74,6 +78,22 @@ public final class ShareObjects {
     /** Returns a size that no object exceeds. Replicas may differ in it, so it may only spare a look-up. */
     public int largestBytes() {
         return largestBytes;
+    }
+
+    /** Returns a prefetcher that suits the trees of shares. */
+    public static Prefetcher newPrefetcher() {
+        return new Prefetcher(value -> value instanceof Stored stored ? stored.object() : null);
+    }
+
+    /** Notes the look-ups that the write is likely to need. */
+    public void prefetchFor(Write write, Prefetcher prefetcher) {
+        prefetcher.add(objects, write.key());
+        if (write instanceof Change.Put || write instanceof Change.Delete) {
+            prefetcher.add(deleteTimes, write.key());
+        }
+        if (write instanceof Change.Delete) {
+            prefetcher.add(deletesByTime, AFTER_ALL_TIMES);
+        }
     }
 
     /** Makes the change, and tells whether it did anything: deleting an absent key does not. */

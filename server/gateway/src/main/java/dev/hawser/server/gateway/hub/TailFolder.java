@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway.hub;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
@@ -17,6 +20,7 @@ final class TailFolder {
 
     private final Loop loop;
     private final Deque<Fold> folds = new ArrayDeque<>();
+    private final Prefetcher prefetcher = ShareObjects.newPrefetcher();
 
     TailFolder(Loop loop) {
         this.loop = loop;
@@ -36,13 +40,15 @@ final class TailFolder {
     }
 
     private void runSlice() {
-        if (folds.element().runSlice()) {
+        if (folds.element().runSlice(prefetcher)) {
             folds.remove();
         }
         if (!folds.isEmpty()) {
             loop.execute(this::runSlice);
         }
     }
+
+    private record Timed(Change change, long time) {}
 
     private static final class Fold {
         private final HeldShare share;
@@ -60,12 +66,12 @@ final class TailFolder {
         }
 
         /** Does some of the work, and tells whether that was the last of it. */
-        boolean runSlice() {
+        boolean runSlice(Prefetcher prefetcher) {
             if (share.isDiscarded()) {
                 return true;
             }
             ShareObjects objects = share.objects();
-            foldSome(objects);
+            foldSome(objects, prefetcher);
             if (changes.hasMore() || log.hasMore()) {
                 return false;
             }
@@ -75,17 +81,21 @@ final class TailFolder {
             return true;
         }
 
-        private void foldSome(ShareObjects objects) {
-            for (int left = CHANGES_PER_SLICE; left > 0 && (changes.hasMore() || log.hasMore()); ) {
+        private void foldSome(ShareObjects objects, Prefetcher prefetcher) {
+            List<Timed> slice = new ArrayList<>(CHANGES_PER_SLICE);
+            while (slice.size() < CHANGES_PER_SLICE && (changes.hasMore() || log.hasMore())) {
                 if (changes.hasMore()) {
-                    objects.apply(Change.read(changes), time);
-                    left--;
+                    Change change = Change.read(changes);
+                    objects.prefetchFor(change, prefetcher);
+                    slice.add(new Timed(change, time));
                 } else {
                     LogEntry entry = LogEntry.read(log);
                     time = entry.time();
                     changes = entry.changes().reader();
                 }
             }
+            prefetcher.run();
+            slice.forEach(next -> objects.apply(next.change(), next.time()));
         }
     }
 }

@@ -97,7 +97,10 @@ public final class Applier {
         var applier = new Applier(state, batch);
         state.last = Math.max(state.last, batch.stamp());
         List<@Nullable Vote> votes = new ArrayList<>(batch.commands().size());
-        batch.commands().forEach(command -> votes.add(applier.apply(command)));
+        while (votes.size() < batch.commands().size()) {
+            int end = state.lookahead.prefetch(batch.commands(), votes.size());
+            batch.commands().subList(votes.size(), end).forEach(command -> votes.add(applier.apply(command)));
+        }
         applier.deletedNow.forEach(applier::dropIfEnded);
         state.closed = null;
         var step = new FeedStep(state.index, index, state.closed(), applier.feed.takeArray(), applier.seals);

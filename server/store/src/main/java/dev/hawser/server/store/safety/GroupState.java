@@ -27,6 +27,7 @@ public final class GroupState {
     final ByteWriter feedRoom = new ByteWriter();
 
     final ByteWriter entryRoom = new ByteWriter();
+    final Lookahead lookahead = new Lookahead(this);
 
     private final ShareObjects neverWritten = new ShareObjects();
     long index;
