@@ -174,6 +174,12 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Starts again in the same array, however large. It suits a writer that is soon dropped. */
+    public ByteWriter rewind() {
+        size = 0;
+        return this;
+    }
+
     /** Makes room for so many more bytes, which spares growing step by step. */
     public void reserve(int length) {
         if (array.length - size < length) {

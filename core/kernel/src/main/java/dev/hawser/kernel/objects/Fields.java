@@ -45,10 +45,24 @@ public final class Fields {
 
     /** Returns the object with the patch's fields set or removed. */
     public static byte[] merge(byte[] object, byte[] patch) {
-        var merged = new ByteWriter(object.length);
-        merge(FieldWalk.over(object), object.length, FieldWalk.over(patch), merged);
-        // Most patches leave the size as it was, and every replica and gateway makes this object.
-        return merged.size() == object.length ? merged.toSlice().array() : merged.toArray();
+        var old = FieldWalk.over(object);
+        var fresh = FieldWalk.over(patch);
+        // Every replica and gateway makes this object, so it is measured first and then never copied.
+        var merged = new ByteWriter(object.length + growth(old, fresh));
+        merge(old.startOn(object, 0, object.length), object.length, fresh.startOn(patch, 0, patch.length), merged);
+        return merged.toArray();
+    }
+
+    private static int growth(FieldWalk old, FieldWalk fresh) {
+        int bytes = 0;
+        for (; fresh.present; fresh.advance()) {
+            if (old.skipTo(fresh)) {
+                bytes -= old.end - old.start;
+                old.advance();
+            }
+            bytes += fresh.hasValue() ? fresh.end - fresh.start : 0;
+        }
+        return bytes;
     }
 
     /** Returns the patch that has the effect of one patch and then another. Unlike {@link #merge}, it keeps the removals. */

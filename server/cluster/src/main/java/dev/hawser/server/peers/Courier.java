@@ -18,7 +18,9 @@ import java.util.function.Function;
  */
 public final class Courier {
     private static final int FULL_PARCEL_BYTES = 256 << 10;
-    private static final int MAX_SPARE_WRITERS = 8;
+
+    /** After each batch a leader has a parcel for each gateway's hub, and one for each of its lanes. */
+    private static final int MAX_SPARE_WRITERS = 64;
 
     private final Mesh mesh;
     private final Loop loop;

@@ -16,45 +16,68 @@ import java.util.function.ToLongFunction;
  */
 public record ShareCopy(Tree<Stored> objects, Tree<Long> deleteTimes, long lastWrite, long horizon) {
     /** Encodes the copy bit by bit, into at least one chunk. A chunk exceeds the size by one object at most. */
-    public Iterator<byte[]> chunks(int chunkBytes) {
+    public Chunks chunks(int chunkBytes) {
         return chunksAfter(0, chunkBytes);
     }
 
     /** Encodes only the objects and deletes that are later than the time, without looking at the others. */
-    public Iterator<byte[]> chunksAfter(long time, int chunkBytes) {
-        return new Iterator<>() {
-            private final Walk<Stored> present = new Walk<>(objects, Stored::time, time);
-            private final Walk<Long> deleted = new Walk<>(deleteTimes, Long::longValue, time);
-            private boolean finished;
+    public Chunks chunksAfter(long time, int chunkBytes) {
+        return new Chunks(this, time, chunkBytes);
+    }
 
-            @Override
-            public boolean hasNext() {
-                return !finished;
-            }
+    /** The chunks of one pass over a copy. */
+    public static final class Chunks implements Iterator<byte[]> {
+        private final ShareCopy copy;
+        private final int chunkBytes;
+        private final Walk<Stored> present;
+        private final Walk<Long> deleted;
+        private boolean finished;
 
-            @Override
-            public byte[] next() {
-                var out = new ByteWriter(4096).writeVarint(lastWrite).writeVarint(horizon);
-                do {
-                    writeOne(out);
-                } while (!finished && out.size() < chunkBytes);
-                return out.toArray();
-            }
+        private Chunks(ShareCopy copy, long after, int chunkBytes) {
+            this.copy = copy;
+            this.chunkBytes = chunkBytes;
+            present = new Walk<>(copy.objects, Stored::time, after);
+            deleted = new Walk<>(copy.deleteTimes, Long::longValue, after);
+        }
 
-            private void writeOne(ByteWriter out) {
-                if (present.next()) {
-                    present.key().write(out);
-                    out.writeVarint(present.value().time())
-                            .writeBoolean(true)
-                            .writeBytes(present.value().object());
-                } else if (deleted.next()) {
-                    deleted.key().write(out);
-                    out.writeVarint(deleted.value()).writeBoolean(false);
-                } else {
-                    finished = true;
-                }
+        @Override
+        public boolean hasNext() {
+            return !finished;
+        }
+
+        @Override
+        public byte[] next() {
+            var out = new ByteWriter(4096);
+            writeNext(out);
+            return out.toArray();
+        }
+
+        /** Adds the next chunk to what is in the writer, and tells whether there was one. */
+        public boolean writeNext(ByteWriter out) {
+            if (finished) {
+                return false;
             }
-        };
+            int start = out.size();
+            out.writeVarint(copy.lastWrite).writeVarint(copy.horizon);
+            do {
+                writeOne(out);
+            } while (!finished && out.size() - start < chunkBytes);
+            return true;
+        }
+
+        private void writeOne(ByteWriter out) {
+            if (present.next()) {
+                present.key().write(out);
+                out.writeVarint(present.value().time())
+                        .writeBoolean(true)
+                        .writeBytes(present.value().object());
+            } else if (deleted.next()) {
+                deleted.key().write(out);
+                out.writeVarint(deleted.value()).writeBoolean(false);
+            } else {
+                finished = true;
+            }
+        }
     }
 
     /** Goes through those of a tree's values that are later than a time, in the order of their keys. */

@@ -1,15 +1,15 @@
 package dev.hawser.server.shares;
 
-import dev.hawser.kernel.objects.Write;
-import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.OrderedMap;
+import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

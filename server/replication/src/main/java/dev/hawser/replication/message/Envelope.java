@@ -82,7 +82,8 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
     }
 
     private int bulkBytes() {
-        if (message instanceof Message.Append append) {
+        // A lone entry comes last, so the writer grows to just the size that it needs, and is not copied again.
+        if (message instanceof Message.Append append && append.entries().size() > 1) {
             return Math.toIntExact(Entry.sizeBytes(append.entries()));
         }
         return message instanceof Message.Piece piece ? piece.bytes().length : 0;

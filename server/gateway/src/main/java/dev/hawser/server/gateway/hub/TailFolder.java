@@ -1,15 +1,15 @@
 package dev.hawser.server.gateway.hub;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Moves old entries from tails into bases, a slice at a time, so that feeds never wait long behind it. A share is

@@ -8,11 +8,12 @@ import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +32,20 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         SHARE_IN_TRANSIT
     }
 
-    private record Source(byte[] prefix, Iterable<byte[]> chunks) {}
+    private interface Chunks {
+        /** Adds the next chunk to what is in the writer, and tells whether there was one. */
+        boolean writeNext(ByteWriter out);
+    }
+
+    private record Source(byte[] prefix, Supplier<Chunks> chunks) {}
 
     private final Deque<Source> sources = new ArrayDeque<>();
+
+    /** One writer serves all chunks. Growing a new one for each made garbage of six times the checkpoint's size. */
+    private final ByteWriter room = new ByteWriter();
+
     private byte[] prefix = {};
-    private Iterator<byte[]> chunks = Collections.emptyIterator();
+    private Chunks chunks = out -> false;
 
     public GroupCheckpoint(GroupState state, int chunkBytes) {
         var header = new ByteWriter()
@@ -61,19 +71,15 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
 
     @Override
     public byte @Nullable [] nextChunk() {
-        while (!chunks.hasNext()) {
+        while (!chunks.writeNext(room.rewind().writeRaw(prefix))) {
             Source next = sources.poll();
             if (next == null) {
                 return null;
             }
             prefix = next.prefix();
-            chunks = next.chunks().iterator();
+            chunks = next.chunks().get();
         }
-        byte[] chunk = chunks.next();
-        return new ByteWriter(prefix.length + chunk.length)
-                .writeRaw(prefix)
-                .writeRaw(chunk)
-                .toArray();
+        return Arrays.copyOf(room.array(), room.size());
     }
 
     /** Adds one chunk to a state that started empty. */
@@ -102,11 +108,17 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
     }
 
     private void add(ByteWriter start, Iterator<byte[]> frozen) {
-        sources.add(new Source(start.toArray(), () -> frozen));
+        sources.add(new Source(start.toArray(), () -> out -> {
+            if (!frozen.hasNext()) {
+                return false;
+            }
+            out.writeRaw(frozen.next());
+            return true;
+        }));
     }
 
     private void add(ByteWriter start, ShareCopy copy, int chunkBytes) {
-        sources.add(new Source(start.toArray(), () -> copy.chunks(chunkBytes)));
+        sources.add(new Source(start.toArray(), () -> copy.chunks(chunkBytes)::writeNext));
     }
 
     private static ByteWriter prefix(Kind kind) {
