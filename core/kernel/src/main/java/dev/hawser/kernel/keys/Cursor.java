@@ -58,6 +58,10 @@ public final class Cursor<V> {
         return Key.wrap(PackedKeys.get(path[leafDepth].keys, indexes[leafDepth]));
     }
 
+    public long time() {
+        return path[leafDepth].times[indexes[leafDepth]];
+    }
+
     @SuppressWarnings("unchecked")
     public V value() {
         return (V) path[leafDepth].slots[indexes[leafDepth]];

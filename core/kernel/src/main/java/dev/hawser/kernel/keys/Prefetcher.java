@@ -1,8 +1,6 @@
 package dev.hawser.kernel.keys;
 
 import java.util.Arrays;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings into the processor's cache what some coming look-ups in trees will need. It changes nothing, and can only save time.
@@ -15,23 +13,17 @@ public final class Prefetcher {
     /** Enough to keep the memory busy, and few enough that all which they bring stays in the second-level cache. */
     private static final int MAX_KEYS = 128;
 
-    private final Function<Object, byte @Nullable []> bytesOfValue;
-
     /** Not an array of nodes, since a cast would wait for each node as soon as a search has found it. */
     private final Object[] nodes = new Object[MAX_KEYS];
 
     private final Key[] keys = new Key[MAX_KEYS];
-    private final Object[] values = new Object[MAX_KEYS];
+    private final Node[] leaves = new Node[MAX_KEYS];
+    private final int[] indexes = new int[MAX_KEYS];
     private int count;
 
     /** Java has no instruction to prefetch, and the compiler drops a load unless its result is kept. */
     @SuppressWarnings("UnusedVariable")
     private int loaded;
-
-    /** Takes a function that gives the bytes which a value of any of the trees refers to, if there are any. */
-    public Prefetcher(Function<Object, byte @Nullable []> bytesOfValue) {
-        this.bytesOfValue = bytesOfValue;
-    }
 
     public boolean isFull() {
         return count == MAX_KEYS;
@@ -45,8 +37,9 @@ public final class Prefetcher {
         }
     }
 
-    /** Loads what the look-ups will need, and forgets them. */
-    public void run() {
+    /** Loads what the look-ups will need, forgets them, and returns how many of their keys are present. */
+    public int run() {
+        int arrived = 0;
         int found = 0;
         for (int descending = count; descending > 0; ) {
             loadNodes(descending);
@@ -56,9 +49,9 @@ public final class Prefetcher {
                 Key key = keys[i];
                 if (node.leaf) {
                     int index = PackedKeys.search(node.keys, 0, key.bytes());
-                    if (index >= 0) {
-                        values[found++] = node.slots[index];
-                    }
+                    leaves[arrived] = node;
+                    indexes[arrived++] = index >= 0 ? index : Math.max(0, -index - 2);
+                    found += index >= 0 ? 1 : 0;
                 } else {
                     nodes[next] = node.slots[node.childFor(key.bytes())];
                     keys[next++] = key;
@@ -66,11 +59,12 @@ public final class Prefetcher {
             }
             descending = next;
         }
-        loadValues(found);
+        loadValues();
         Arrays.fill(nodes, 0, count, null);
         Arrays.fill(keys, 0, count, null);
-        Arrays.fill(values, 0, found, null);
+        Arrays.fill(leaves, 0, count, null);
         count = 0;
+        return found;
     }
 
     private void loadNodes(int descending) {
@@ -84,11 +78,12 @@ public final class Prefetcher {
         loaded += sum;
     }
 
-    private void loadValues(int found) {
+    /** For an absent key it loads a neighbour, which spares a branch. */
+    private void loadValues() {
         int sum = 0;
-        for (int i = 0; i < found; i++) {
-            byte[] bytes = bytesOfValue.apply(values[i]);
-            sum += bytes == null || bytes.length == 0 ? 0 : load(bytes);
+        for (int i = 0; i < count; i++) {
+            sum += (int) leaves[i].times[indexes[i]];
+            sum += leaves[i].slots[indexes[i]] instanceof byte[] bytes && bytes.length > 0 ? load(bytes) : 0;
         }
         loaded += sum;
     }

@@ -1,7 +1,6 @@
 package dev.hawser.kernel.keys;
 
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 
 /**
  * An ordered map that never changes, and that any thread may read once it has been safely handed over. It shares its
@@ -22,12 +21,7 @@ public final class Tree<V> extends OrderedMap<V> {
 
     /** Starts a new version, in constant time. */
     public TreeEditor<V> edit() {
-        return edit(value -> 0);
-    }
-
-    /** Starts a new version of a map whose values have times. The function must be the one that the map was built with. */
-    public TreeEditor<V> edit(ToLongFunction<V> timeOf) {
-        return new TreeEditor<>(root, size, timeOf);
+        return new TreeEditor<>(root, size);
     }
 
     /**

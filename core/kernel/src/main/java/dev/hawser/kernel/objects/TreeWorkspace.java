@@ -3,14 +3,11 @@ package dev.hawser.kernel.objects;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.TreeEditor;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A workspace over a tree of one's own, for trying writes out. */
-public final class TreeWorkspace<V> implements Workspace {
-    private final TreeEditor<V> tree;
-    private final Function<V, byte[]> unwrap;
-    private final Function<byte[], V> wrap;
+public final class TreeWorkspace implements Workspace {
+    private final TreeEditor<byte[]> tree;
     private final Observer observer;
 
     /** Hears of each change once it has been made. */
@@ -18,18 +15,14 @@ public final class TreeWorkspace<V> implements Workspace {
         void onChange(Change change, byte @Nullable [] result);
     }
 
-    /** The functions turn the tree's values into objects, and back. */
-    public TreeWorkspace(TreeEditor<V> tree, Function<V, byte[]> unwrap, Function<byte[], V> wrap, Observer observer) {
+    public TreeWorkspace(TreeEditor<byte[]> tree, Observer observer) {
         this.tree = tree;
-        this.unwrap = unwrap;
-        this.wrap = wrap;
         this.observer = observer;
     }
 
     @Override
     public byte @Nullable [] get(Key key) {
-        V value = tree.get(key);
-        return value == null ? null : unwrap.apply(value);
+        return tree.get(key);
     }
 
     @Override
@@ -48,7 +41,7 @@ public final class TreeWorkspace<V> implements Workspace {
         if (result == null) {
             tree.remove(change.key());
         } else {
-            tree.put(change.key(), wrap.apply(result));
+            tree.put(change.key(), result);
         }
         observer.onChange(change, result);
     }

@@ -77,12 +77,8 @@ class TreeEditorTest {
     }
 
     @Test
-    void findsTheFirstValueAfterATimeByLookingAtFewOthers() {
-        int[] looks = new int[1];
-        var tree = new TreeEditor<Integer>(time -> {
-            looks[0]++;
-            return time;
-        });
+    void findsKeysByTheirTimes() {
+        var tree = new TreeEditor<Integer>();
         var model = new TreeMap<Key, Integer>();
         Key newest = randomKey();
         for (int step = 1; step < 60_000; step++) {
@@ -92,7 +88,7 @@ class TreeEditorTest {
                 tree.remove(key);
                 model.remove(key);
             } else {
-                tree.put(key, step);
+                tree.put(key, step, step);
                 model.put(key, step);
                 newest = key;
             }
@@ -100,11 +96,53 @@ class TreeEditorTest {
                 tree.freeze();
                 KeyRange range = randomRange();
                 int time = step - random.nextInt(1 << random.nextInt(1, 12));
-                looks[0] = 0;
                 assertThat(tree.firstAfter(range, time)).isEqualTo(firstAfter(model, range, time));
-                assertThat(looks[0]).isLessThanOrEqualTo(2 * Node.MAX_SLOTS);
+                assertThat(tree.timeOf(key)).isEqualTo((long) model.getOrDefault(key, 0));
+                assertNewestTimesAreExact(tree.root());
+            }
+            if (step % 500 == 0) {
+                int time = random.nextInt(step);
+                assertThat(tree.keysThrough(time))
+                        .isEqualTo(model.keySet().stream()
+                                .filter(held -> model.getOrDefault(held, 0) <= time)
+                                .toList());
             }
         }
+    }
+
+    /** That is what lets a search pass over all but the edges of its range. */
+    private static long assertNewestTimesAreExact(Node node) {
+        long newest = 0;
+        for (int index = 0; index < node.slots.length; index++) {
+            newest = Math.max(newest, node.leaf ? node.times[index] : assertNewestTimesAreExact(node.child(index)));
+        }
+        assertThat(node.newest).isEqualTo(newest);
+        return newest;
+    }
+
+    @Test
+    void forgetsTheOldestTimesWithTheirKeys() {
+        var tree = new TreeEditor<Integer>();
+        for (int time = 1; time <= 5_000; time++) {
+            tree.put(randomKey().plusLong(time), time, time);
+        }
+        tree.keysThrough(3_000).forEach(tree::remove);
+
+        assertThat(tree.size()).isEqualTo(2_000);
+        assertThat(tree.root().oldest).isEqualTo(3_001);
+    }
+
+    @Test
+    void aKeysTimeNeverFallsAndAFrozenTreeKeepsItsOwn() {
+        var tree = new TreeEditor<Integer>();
+        Key key = randomKey();
+        tree.put(key, 7, 1);
+        Tree<Integer> frozen = tree.freeze();
+        tree.put(key, 9, 2);
+        tree.put(key, 8, 3);
+
+        assertThat(tree.timeOf(key)).isEqualTo(9);
+        assertThat(frozen.timeOf(key)).isEqualTo(7);
     }
 
     private static @Nullable Key firstAfter(NavigableMap<Key, Integer> model, KeyRange range, int time) {

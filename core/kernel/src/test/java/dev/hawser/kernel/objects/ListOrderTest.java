@@ -15,8 +15,7 @@ class ListOrderTest {
 
     private final TreeEditor<byte[]> objects = new TreeEditor<>();
     private int changes;
-    private final Workspace workspace =
-            new TreeWorkspace<>(objects, object -> object, object -> object, (change, result) -> changes++);
+    private final Workspace workspace = new TreeWorkspace(objects, (change, result) -> changes++);
     private final Effects effects = new Effects(workspace, 1, new TxId(0, 1, 1));
 
     @Test

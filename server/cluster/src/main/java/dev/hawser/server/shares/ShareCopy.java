@@ -5,16 +5,15 @@ import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
-import dev.hawser.kernel.keys.TreeEditor;
 import java.util.Iterator;
-import java.util.function.ToLongFunction;
 
 /**
  * {@link ShareObjects} at one moment. It never changes, and any thread may read it.
  *
- * @param deleteTimes the time of each delete above the horizon
+ * @param objects each with the time of its last write
+ * @param deletes the keys that were deleted above the horizon, each with the time of that
  */
-public record ShareCopy(Tree<Stored> objects, Tree<Long> deleteTimes, long lastWrite, long horizon) {
+public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWrite, long horizon) {
     /** Encodes the copy bit by bit, into at least one chunk. A chunk exceeds the size by one object at most. */
     public Chunks chunks(int chunkBytes) {
         return chunksAfter(0, chunkBytes);
@@ -29,15 +28,15 @@ public record ShareCopy(Tree<Stored> objects, Tree<Long> deleteTimes, long lastW
     public static final class Chunks implements Iterator<byte[]> {
         private final ShareCopy copy;
         private final int chunkBytes;
-        private final Walk<Stored> present;
-        private final Walk<Long> deleted;
+        private final Walk<byte[]> present;
+        private final Walk<Boolean> deleted;
         private boolean finished;
 
         private Chunks(ShareCopy copy, long after, int chunkBytes) {
             this.copy = copy;
             this.chunkBytes = chunkBytes;
-            present = new Walk<>(copy.objects, Stored::time, after);
-            deleted = new Walk<>(copy.deleteTimes, Long::longValue, after);
+            present = new Walk<>(copy.objects, after);
+            deleted = new Walk<>(copy.deletes, after);
         }
 
         @Override
@@ -68,12 +67,10 @@ public record ShareCopy(Tree<Stored> objects, Tree<Long> deleteTimes, long lastW
         private void writeOne(ByteWriter out) {
             if (present.next()) {
                 present.key().write(out);
-                out.writeVarint(present.value().time())
-                        .writeBoolean(true)
-                        .writeBytes(present.value().object());
+                out.writeVarint(present.time()).writeBoolean(true).writeBytes(present.value());
             } else if (deleted.next()) {
                 deleted.key().write(out);
-                out.writeVarint(deleted.value()).writeBoolean(false);
+                out.writeVarint(deleted.time()).writeBoolean(false);
             } else {
                 finished = true;
             }
@@ -82,22 +79,20 @@ public record ShareCopy(Tree<Stored> objects, Tree<Long> deleteTimes, long lastW
 
     /** Goes through those of a tree's values that are later than a time, in the order of their keys. */
     private static final class Walk<V> {
-        private final TreeEditor<V> tree;
-        private final ToLongFunction<V> timeOf;
+        private final Tree<V> tree;
         private final long after;
         private Cursor<V> cursor;
         private boolean finished;
 
-        Walk(Tree<V> frozen, ToLongFunction<V> timeOf, long after) {
-            this.tree = frozen.edit(timeOf);
-            this.timeOf = timeOf;
+        Walk(Tree<V> tree, long after) {
+            this.tree = tree;
             this.after = after;
-            cursor = frozen.scan(KeyRange.ALL);
+            cursor = tree.scan(KeyRange.ALL);
         }
 
         boolean next() {
             finished = finished || !cursor.next();
-            if (finished || timeOf.applyAsLong(cursor.value()) > after) {
+            if (finished || cursor.time() > after) {
                 return !finished;
             }
             Key later = tree.firstAfter(new KeyRange(cursor.key(), KeyRange.ALL.to()), after);
@@ -110,6 +105,10 @@ public record ShareCopy(Tree<Stored> objects, Tree<Long> deleteTimes, long lastW
 
         Key key() {
             return cursor.key();
+        }
+
+        long time() {
+            return cursor.time();
         }
 
         V value() {

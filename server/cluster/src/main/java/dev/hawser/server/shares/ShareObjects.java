@@ -1,7 +1,6 @@
 package dev.hawser.server.shares;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.OrderedMap;
@@ -10,8 +9,6 @@ import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Write;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +24,11 @@ public final class ShareObjects {
     /** A collector gives a large array whole regions of the heap, and may waste as much again. */
     private static final int LARGE_OBJECT_BYTES = 128 << 10;
 
-    private static final Key AFTER_ALL_TIMES = timeFirst(Long.MAX_VALUE, Key.EMPTY);
+    /** The tree keeps the time of each key's last write. */
+    private final TreeEditor<byte[]> objects = new TreeEditor<>();
 
-    private final TreeEditor<Stored> objects = new TreeEditor<>(Stored::time);
-    private final TreeEditor<Long> deleteTimes = new TreeEditor<>(Long::longValue);
-    /** The same deletes under keys that start with their time, so that the old are found at once. */
-    private final TreeEditor<Key> deletesByTime = new TreeEditor<>();
+    /** Only its keys and their times matter. */
+    private final TreeEditor<Boolean> deletes = new TreeEditor<>();
 
     private long lastWrite;
     private long horizon;
@@ -52,16 +48,11 @@ public final class ShareObjects {
         return heldBytes;
     }
 
-    public @Nullable Stored get(Key key) {
+    public byte @Nullable [] objectAt(Key key) {
         return objects.get(key);
     }
 
-    public byte @Nullable [] objectAt(Key key) {
-        Stored stored = objects.get(key);
-        return stored == null ? null : stored.object();
-    }
-
-    public OrderedMap<Stored> objects() {
+    public OrderedMap<byte[]> objects() {
         return objects;
     }
 
@@ -80,19 +71,11 @@ public final class ShareObjects {
         return largestBytes;
     }
 
-    /** Returns a prefetcher that suits the trees of shares. */
-    public static Prefetcher newPrefetcher() {
-        return new Prefetcher(value -> value instanceof Stored stored ? stored.object() : null);
-    }
-
     /** Notes the look-ups that the write is likely to need. */
     public void prefetchFor(Write write, Prefetcher prefetcher) {
         prefetcher.add(objects, write.key());
         if (write instanceof Change.Put || write instanceof Change.Delete) {
-            prefetcher.add(deleteTimes, write.key());
-        }
-        if (write instanceof Change.Delete) {
-            prefetcher.add(deletesByTime, AFTER_ALL_TIMES);
+            prefetcher.add(deletes, write.key());
         }
     }
 
@@ -101,21 +84,20 @@ public final class ShareObjects {
         lastWrite = Math.max(lastWrite, time);
         Key key = change.key();
         if (change instanceof Change.Delete) {
-            Stored removed = objects.remove(key);
+            byte[] removed = objects.remove(key);
             if (removed != null) {
-                heldBytes -= heldBytes(key, removed.object());
+                heldBytes -= heldBytes(key, removed);
                 rememberDelete(key, time);
             }
             return removed != null;
         }
-        objects.update(key, before -> {
+        // Adds that commute can be applied out of time order. The tree then keeps the later time.
+        objects.update(key, time, before -> {
             if (before == null) {
                 forgetDelete(key);
-                return stored(key, time, Objects.requireNonNull(change.applyTo(null)));
             }
-            heldBytes -= heldBytes(key, before.object());
-            // Adds that commute can be applied out of time order.
-            return stored(key, Math.max(time, before.time()), Objects.requireNonNull(change.applyTo(before.object())));
+            heldBytes -= heldBytes(key, before);
+            return counted(key, Objects.requireNonNull(change.applyTo(before)));
         });
         return true;
     }
@@ -127,40 +109,27 @@ public final class ShareObjects {
         }
         if (span instanceof KeyRange range) {
             Key written = objects.firstAfter(range, time);
-            return written != null ? written : deleteTimes.firstAfter(range, time);
+            return written != null ? written : deletes.firstAfter(range, time);
         }
         return lastWriteOf(span.from()) > time ? span.from() : null;
     }
 
     /** Returns the time of the key's last write or delete, or 0 if none is remembered. */
     public long lastWriteOf(Key key) {
-        Stored stored = objects.get(key);
-        if (stored != null) {
-            return stored.time();
-        }
-        Long deleted = deleteTimes.get(key);
-        return deleted == null ? 0 : deleted;
-    }
-
-    /** Returns the keys whose remembered deletes are at or below the time. */
-    private List<Key> deletedThrough(long time) {
-        List<Key> old = new ArrayList<>();
-        var range = new KeyRange(Key.EMPTY, Key.EMPTY.plusLong(Math.max(0, time) + 1));
-        for (Cursor<Key> deletes = deletesByTime.scan(range); deletes.next(); ) {
-            old.add(deletes.value());
-        }
-        return old;
+        long written = objects.timeOf(key);
+        return written > 0 ? written : deletes.timeOf(key);
     }
 
     public void forgetDeletesThrough(long time) {
-        for (Key key : deletedThrough(time)) {
-            horizon = Math.max(horizon, forgetDelete(key));
+        for (Key key : deletes.keysThrough(time)) {
+            horizon = Math.max(horizon, deletes.timeOf(key));
+            forgetDelete(key);
         }
     }
 
     /** Returns the present state, in constant time. */
     public ShareCopy freeze() {
-        return new ShareCopy(objects.freeze(), deleteTimes.freeze(), lastWrite, horizon);
+        return new ShareCopy(objects.freeze(), deletes.freeze(), lastWrite, horizon);
     }
 
     /** Adds a chunk that {@link ShareCopy#chunks} made. */
@@ -171,8 +140,7 @@ public final class ShareObjects {
     /** Takes a chunk of a later copy of the same share, whose objects and deletes replace what is here under their keys. */
     public void overlay(ByteReader chunk) {
         read(chunk, key -> {
-            Stored replaced = objects.remove(key);
-            heldBytes -= replaced == null ? 0 : heldBytes(key, replaced.object());
+            heldBytes -= heldBytes(key, objects.remove(key));
             forgetDelete(key);
         });
     }
@@ -185,41 +153,27 @@ public final class ShareObjects {
             long time = chunk.readVarint();
             makeRoom.accept(key);
             if (chunk.readBoolean()) {
-                objects.put(key, stored(key, time, chunk.readBytes()));
+                objects.put(key, time, counted(key, chunk.readBytes()));
             } else {
                 rememberDelete(key, time);
             }
         }
     }
 
-    private Stored stored(Key key, long time, byte[] object) {
+    private byte[] counted(Key key, byte[] object) {
         heldBytes += heldBytes(key, object);
         largestBytes = Math.max(largestBytes, object.length);
-        return new Stored(time, object);
+        return object;
     }
 
     private void rememberDelete(Key key, long time) {
-        heldBytes += heldBytesOfDelete(key);
-        deleteTimes.put(key, time);
-        deletesByTime.put(timeFirst(time, key), key);
+        heldBytes += HELD_BYTES_PER_ENTRY + key.length();
+        deletes.put(key, time, true);
     }
 
-    private long forgetDelete(Key key) {
-        Long time = deleteTimes.remove(key);
-        if (time == null) {
-            return 0;
+    private void forgetDelete(Key key) {
+        if (deletes.remove(key) != null) {
+            heldBytes -= HELD_BYTES_PER_ENTRY + key.length();
         }
-        heldBytes -= heldBytesOfDelete(key);
-        deletesByTime.remove(timeFirst(time, key));
-        return time;
-    }
-
-    /** A delete is in two trees, and the second has its key twice. */
-    private static long heldBytesOfDelete(Key key) {
-        return 2L * HELD_BYTES_PER_ENTRY + 3L * key.length();
-    }
-
-    private static Key timeFirst(long time, Key key) {
-        return Key.EMPTY.plusLong(time).plus(key.bytes());
     }
 }

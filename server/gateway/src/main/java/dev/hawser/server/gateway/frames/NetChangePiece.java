@@ -9,7 +9,6 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.server.gateway.hub.Entries;
 import dev.hawser.server.shares.ShareCopy;
-import dev.hawser.server.shares.Stored;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +21,15 @@ final class NetChangePiece implements Piece {
 
     private final int share;
     private final long since;
-    private final Cursor<Long> deletes;
-    private final Cursor<Stored> objects;
+    private final Cursor<Boolean> deletes;
+    private final Cursor<byte[]> objects;
     private final FoldedChanges later;
     private boolean hasDeletes;
     private boolean hasObjects;
     private Section.Kind kind;
     private boolean done;
 
-    private NetChangePiece(int share, Tree<Stored> objects, Tree<Long> deletes, long since, FoldedChanges later) {
+    private NetChangePiece(int share, Tree<byte[]> objects, Tree<Boolean> deletes, long since, FoldedChanges later) {
         this.share = share;
         this.since = since;
         this.deletes = deletes.scan(KeyRange.ALL);
@@ -47,7 +46,7 @@ final class NetChangePiece implements Piece {
 
     /** Is for a process whose view lies below the base. */
     static NetChangePiece since(long view, int share, ShareCopy base, Entries later) {
-        return new NetChangePiece(share, base.objects(), base.deleteTimes(), view, new FoldedChanges(later));
+        return new NetChangePiece(share, base.objects(), base.deletes(), view, new FoldedChanges(later));
     }
 
     /** Is for a process that has all that came before the changes. */
@@ -81,7 +80,7 @@ final class NetChangePiece implements Piece {
     /** The base's deletes go first, as a later change may bring the key back. Its objects and the later changes then go in key order. */
     private boolean writeNextKey(ByteWriter out) {
         if (hasDeletes) {
-            if (deletes.value() > since) {
+            if (deletes.time() > since) {
                 new Change.Delete(deletes.key()).write(out);
             }
             hasDeletes = deletes.next();
@@ -92,8 +91,7 @@ final class NetChangePiece implements Piece {
             return false;
         }
         int order = changed == null ? -1 : hasObjects ? objects.key().compareTo(changed) : 1;
-        byte[] object =
-                order <= 0 && objects.value().time() > since ? objects.value().object() : null;
+        byte[] object = order <= 0 && objects.time() > since ? objects.value() : null;
         List<Change> changes = order >= 0 ? later.takeFirst() : List.of();
         if (object != null || since == EVERYTHING) {
             writeWhole(changes.isEmpty() ? objects.key() : changes.get(0).key(), object, changes, out);

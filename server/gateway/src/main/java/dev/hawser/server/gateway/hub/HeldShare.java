@@ -186,7 +186,7 @@ final class HeldShare {
     }
 
     boolean remembersDeletes() {
-        return base != null && base.deleteTimes().size() > 0;
+        return base != null && base.deletes().size() > 0;
     }
 
     /** Returns the size of the entries that are not in the base. */

@@ -20,7 +20,7 @@ final class TailFolder {
 
     private final Loop loop;
     private final Deque<Fold> folds = new ArrayDeque<>();
-    private final Prefetcher prefetcher = ShareObjects.newPrefetcher();
+    private final Prefetcher prefetcher = new Prefetcher();
 
     TailFolder(Loop loop) {
         this.loop = loop;

@@ -11,7 +11,6 @@ import dev.hawser.kernel.objects.TreeWorkspace;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareObjects;
-import dev.hawser.server.shares.Stored;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -120,13 +119,12 @@ public final class Rehearsal {
 
     /** While growth is forbidden, the copy notes which keys are changed. */
     private Workspace copyOf(ShareObjects share, Set<Key> changed) {
-        return new TreeWorkspace<>(
-                share.freeze().objects().edit(), Stored::object, object -> new Stored(0, object), (change, result) -> {
-                    charge(change, result);
-                    if (growthForbidden) {
-                        changed.add(change.key());
-                    }
-                });
+        return new TreeWorkspace(share.freeze().objects().edit(), (change, result) -> {
+            charge(change, result);
+            if (growthForbidden) {
+                changed.add(change.key());
+            }
+        });
     }
 
     private void charge(Change change, byte @Nullable [] result) {

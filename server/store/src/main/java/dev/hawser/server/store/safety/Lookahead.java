@@ -13,7 +13,7 @@ import java.util.List;
 /** Prefetches the objects of the commands that are about to be applied. It only reads, so no rule of the protocol rests on it. */
 final class Lookahead {
     private final GroupState state;
-    private final Prefetcher prefetcher = ShareObjects.newPrefetcher();
+    private final Prefetcher prefetcher = new Prefetcher();
 
     Lookahead(GroupState state) {
         this.state = state;
