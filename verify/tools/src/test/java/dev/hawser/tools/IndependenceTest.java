@@ -27,13 +27,15 @@ class IndependenceTest {
     void tortureAndAuditShareTheRigAndNothingElse() {
         String[] product = {API, LAUNCH, "dev.hawser.kernel..", "dev.hawser.net..", "dev.hawser.server.."};
         usesOnly("dev.hawser.rig..", product);
+        // The audit names the main classes of the server and of the command, to start them as processes.
         usesOnly(
                 "dev.hawser.audit..",
                 API,
                 LAUNCH,
                 "dev.hawser.rig..",
                 "dev.hawser.server.admin",
-                "dev.hawser.server.host");
+                "dev.hawser.server.host",
+                "dev.hawser.cli");
         usesOnly("dev.hawser.audit.judge..", API, "dev.hawser.audit..");
     }
 
