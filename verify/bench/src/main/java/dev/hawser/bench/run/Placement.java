@@ -2,9 +2,13 @@ package dev.hawser.bench.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
+import dev.hawser.UnavailableException;
 import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.plan.Timetable;
+import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,10 +30,11 @@ import java.util.stream.Stream;
 public record Placement(
         Map<Integer, String> addresses, Map<Integer, List<Integer>> replicas, List<Integer> groups, int hotGroup) {
     private static final int DIRECTORY = 0;
+    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(10);
 
     /** Asks the cluster, which needs the admin right. */
     public static Placement of(Hawser hawser, Workload workload) {
-        JsonNode status = Json.read(hawser.admin("status", "{}"), JsonNode.class);
+        JsonNode status = status(hawser);
         Map<Integer, List<Integer>> replicas = new HashMap<>();
         for (JsonNode group : status.path("groups")) {
             int leader = group.path("preferredLeader").asInt();
@@ -52,6 +57,21 @@ public record Placement(
                 .toList();
         return new Placement(
                 addresses, replicas, groups, groups.get(workload.hotShare().orElse(0)));
+    }
+
+    /** Every machine asks at the same moment, and a gateway takes only so many of these questions at once. */
+    private static JsonNode status(Hawser hawser) {
+        long deadlineNanos = System.nanoTime() + STATUS_PATIENCE.toNanos();
+        while (true) {
+            try {
+                return Json.read(hawser.admin("status", "{}"), JsonNode.class);
+            } catch (UnavailableException busy) {
+                if (System.nanoTime() > deadlineNanos) {
+                    throw busy;
+                }
+                Waits.until(System.nanoTime() + Timetable.SECOND_NANOS / 10);
+            }
+        }
     }
 
     private static Map<String, Integer> groupsByName(Hawser hawser, String prefix) {
