@@ -58,6 +58,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [stalled-links](stalled-links.md) | Why did one slow connection stall every view? |
 | **Speed on one machine** | |
 | [baseline](baseline.md) | How fast was the first whole version, and those that followed? |
+| [performance-0.2.0](performance-0.2.0.md) | How fast was version 0.2.0? |
 | [groups](groups.md) | One group, or several? |
 | [placement](placement.md) | Should neighbouring shares be in one group? |
 | [leaders-writes](leaders-writes.md) | What kept a leader's thread busy, and where did the packets go? |

@@ -1,6 +1,6 @@
 # The baseline
 
-`v0.1.0` (80a1860) is the first version that ran every workload. Each figure is one short run with default settings, on a machine like that of [performance.md](../docs/performance.md#one-machine).
+`v0.1.0` (80a1860) is the first version that ran every workload. Each figure is one short run with default settings, on a machine like that of [performance.md](performance-0.2.0.md#one-machine).
 
 | Workload | Result |
 |---|---|

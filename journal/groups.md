@@ -7,7 +7,7 @@ furthest, but makes every commit across shares a vote among leaders, and leaves 
 
 ## Measured
 
-Three servers and the clients on 16 cores, one short run each ([the data](../docs/performance/one-machine.csv)).
+Three servers and the clients on 16 cores, one short run each ([the data](performance-0.2.0/one-machine.csv)).
 
 | Workload | Groups | Commits/s | Durable p50 | Confirmed p50 / p99 | Worst visible p99 | Server cores | Live MiB |
 |---|---|---|---|---|---|---|---|

@@ -97,4 +97,4 @@ busiest of all. It is not clear how much of that 1 ms was the slower hosts.
 **What is left** is four hops, an fsync and the body. When a round trip between idle machines is 1.1 to 1.5 ms the handoff is 7 to 8 ms under this load, and at 1.5 to 1.9 it is
 about 9 or more. It needs to be 6. The next steps that we can see are each worth under a millisecond: a follower that tells the next holder itself, which saves one hop; and a hub on the leader's
 server that keeps tails but no bases, which is a third of a core and much of that server's garbage. **On these machines the target needs a faster network, or a value handed on before it is durable, which we still refuse.**
-On one machine, with the same code and the same 400 writers, the target was met in short runs, and later code meets it in long ones on a quiet host ([performance](../docs/performance.md#one-machine)).
+On one machine, with the same code and the same 400 writers, the target was met in short runs, and later code meets it in long ones on a quiet host ([performance](performance-0.2.0.md#one-machine)).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In full `peak` on separate machines, with TLS ([the plot](../docs/performance/faults.svg)):
+In full `peak` on separate machines, with TLS ([the plot](performance-0.2.0/faults.svg)):
 
 - Five seconds after a partition of one store and one gateway had healed, the whole cluster fell to a third of its rate, and stayed there for 30 s.
 - Twice, handing the lead back to a restarted server stopped all commits for 1 to 2 s, and refusals went on for 8 s more.

@@ -1,6 +1,8 @@
-# Performance
+# The performance of version 0.2.0
 
-[benchmarks.md](benchmarks.md) defines the workloads and how they are measured.
+This was that version's page of figures, kept because other entries refer to it. [The present page](../docs/performance.md) has those of the present code.
+
+[benchmarks.md](../docs/benchmarks.md) defines the workloads and how they are measured.
 
 ## Many machines
 
@@ -9,7 +11,7 @@
 The machines were small virtual ones on shared hosts (AMD EPYC), joined by a tunnel in user space that took another core of each server. Before the first run an idle round trip took 1.5 to 1.9 ms, and
 in earlier runs with probes an fsync took 0.3 to 0.9. **The hosts were busy, and they decide the result.** Machines of one kind differed twofold in speed, and some lost up to 44% of their processor to the host.
 There were 6 stores of 7 cores and 9 gateways of 6 (96 in all, of which the servers' threads used about 20, scaled up from one sample of nine servers), and 20 machines with 158 simulated processes each. The stores had the gateway role too, for
-[shortcuts](../journal/shortcut.md) only. There were 6 groups, `memory` was 10g, and the machines had huge pages for shared memory turned on, so the collector was ZGC.
+[shortcuts](shortcut.md) only. There were 6 groups, `memory` was 10g, and the machines had huge pages for shared memory turned on, so the collector was ZGC.
 
 ### Full `peak`
 
@@ -34,18 +36,18 @@ On quieter hosts the older code had given 3,850 ms for the header, 502 for the o
 
 The plots are of the run with nothing unfinished.
 
-![A run of peak, second by second](performance/peak.svg)
+![A run of peak, second by second](performance-0.2.0/peak.svg)
 
-![Latency against load](performance/load.svg)
+![Latency against load](performance-0.2.0/load.svg)
 
-The header is wanted every 10 ms. A handoff is four hops, an fsync and the body, and in runs with probes, of slightly earlier code, took 7 to 8 ms on quiet hosts and up to 25 on busy ones. [hot-handoff](../journal/hot-handoff.md) has the time of each
-step, and what could still be taken out. [Placement](../journal/placement.md) helps this workload, whose processes use neighbouring shares; `--placement spread` was not run on these machines.
+The header is wanted every 10 ms. A handoff is four hops, an fsync and the body, and in runs with probes, of slightly earlier code, took 7 to 8 ms on quiet hosts and up to 25 on busy ones. [hot-handoff](hot-handoff.md) has the time of each
+step, and what could still be taken out. [Placement](placement.md) helps this workload, whose processes use neighbouring shares; `--placement spread` was not run on these machines.
 
-**These runs have not been repeated** since [races](../journal/racing-turns.md), [cheaper commits](../journal/cost-of-a-commit.md) and [pledges](../journal/pledges.md). We expect none of them to close the gap on such machines: races took 5 to 15% off a
+**These runs have not been repeated** since [races](racing-turns.md), [cheaper commits](cost-of-a-commit.md) and [pledges](pledges.md). We expect none of them to close the gap on such machines: races took 5 to 15% off a
 handoff. On one machine with delayed packets, a quarter of the port (whose hot berth is whole) had a header p99 of 53 ms at a round trip of 1.7 ms, and 182 ms at 2.4 ms, in one short run each.
 
 `storm` on three servers of 4 cores and one machine of writers made 176 and 149 commits a second, with Jain's index at 1.00 and 2.02 and 2.05 attempts a commit. When the writers' host withheld half their processor time it made 61 to 75,
-against 72 to 89 for the code before races ([the runs](../journal/racing-turns.md#across-machines)).
+against 72 to 89 for the code before races ([the runs](racing-turns.md#across-machines)).
 
 ### Scaling
 
@@ -67,14 +69,14 @@ share and processes sent to the gateways that hold theirs. Neither is built.
 The picked servers, on `b01ec28`, with TLS, and 3,150 real processes on 189 machines. With 217 machines the tunnel was unhealthy: at the start, dozens of machines could not reach two of the gateways. **The hot berth was behind
 before the first fault and throughout**, and ordinary commits took 40 to 50 ms at the median. Of all transactions 1.7% failed, nearly half of them hot ones. With the older code it was 7.6%.
 
-![Faults under full load](performance/faults.svg)
+![Faults under full load](performance-0.2.0/faults.svg)
 
 | Second | Event | What followed |
 |---|---|---|
 | 35 | The hot group's leader loses power | Half of that second's commits came in the next. The rate was normal after that |
 | 64 | It is back, and takes the lead again | **Two thirds of that second's commits were late**, and over 1,000 a second failed for some seconds |
 | 86-98 | A store, a gateway and 5 machines of consoles are cut off | Those consoles were refused, as they should be. The rest went on at the full rate |
-| 99-120 | They are back | **The rate was 49,000 to 57,000, and up to 9,000 a second failed.** Some links were still dead minutes later, so this is partly the network. It had been a third of the rate for 35 s ([returning-servers](../journal/returning-servers.md)) |
+| 99-120 | They are back | **The rate was 49,000 to 57,000, and up to 9,000 a second failed.** Some links were still dead minutes later, so this is partly the network. It had been a third of the rate for 35 s ([returning-servers](returning-servers.md)) |
 | 129-144 | 3 machines of consoles pause | Only their own transactions were late |
 | 151 | A store loses power and comes back empty | One second at 46,000. It was rebuilt and leading again after 20 s, with one second at 51,000 |
 
@@ -86,11 +88,11 @@ With the older code, after all 16 servers were killed at once, `status` showed t
 
 ### To repeat
 
-Start the servers as [operations.md](operations.md) says, and then on each client machine, with `I` from 0 to 19:
+Start the servers as [operations.md](../docs/operations.md) says, and then on each client machine, with `I` from 0 to 19:
 
     ./hawser bench peak --connect GATEWAYS --run NAME --part I/20 --warmup 60s --duration 5m
     ./hawser bench merge NAME-*.part.json --json peak.json
-    docs/performance/plot-machines.py
+    journal/performance-0.2.0/plot-machines.py
 
 ## One machine
 
@@ -106,11 +108,11 @@ Start the servers as [operations.md](operations.md) says, and then on each clien
 | A console's heap and processor | 128 MB, 5% of a core | 20 MB, 4.4% | `074e27b` | met once warm, in one run |
 | `moves` on 16 cores | 10 times PostgreSQL | 5 to 6 times | `3e3de35` | **missed** |
 | One writer, p50 to durability | below PostgreSQL's | 0.59 and 0.61 ms, against 1.05 | `f1c56eb` | met, with cores to poll on |
-| Goodput in an overload | 90% of capacity | 84, 91, 91 and 92%, two runs at once | `0dfb6030` | **not always** ([why](../journal/admission.md#lines-were-hardly-ever-refused)) |
+| Goodput in an overload | 90% of capacity | 84, 91, 91 and 92%, two runs at once | `0dfb6030` | **not always** ([why](admission.md#lines-were-hardly-ever-refused)) |
 
 The machines had 32 virtual cores (AMD EPYC) and 128 GB, and ran nothing else. An fsync took 0.11 to 0.32 ms and a round trip on loopback 0.08 to 0.13. *Stolen* is the cores that the shared host withheld, as a mean
-over the run. No run showed a violation. [one-machine.csv](performance/one-machine.csv) has every run, and [baseline](../journal/baseline.md) tells of the earlier ones. `hawser bench` gives its servers and drivers fixed
-heaps in huge pages, and two collector threads each: see [the collector](../journal/collector.md).
+over the run. No run showed a violation. [one-machine.csv](performance-0.2.0/one-machine.csv) has every run, and [baseline](baseline.md) tells of the earlier ones. `hawser bench` gives its servers and drivers fixed
+heaps in huge pages, and two collector threads each: see [the collector](collector.md).
 
 ### The latest code
 
@@ -125,9 +127,9 @@ heaps in huge pages, and two collector threads each: see [the collector](../jour
 | One writer, p50 to durability / to confirmation | 4 s | 0.59 / 0.62 ms; 0.61 / 0.66 ms | PostgreSQL, between the two: 1.05 ms |
 | Its p99, and the servers' cores | | 2.8 and 3.9 ms, on 7.4 to 7.6 cores | PostgreSQL: 1.4 ms, on one core |
 | `storm`, two at once on 16 cores each | 6 s | 839 and 913 a second | `117a912`: 845 and 885 |
-| `moves`, likewise | 6 s | 86,490 a second | With [deferred writes and gathering](../journal/waves.md) off: 79,167 |
+| `moves`, likewise | 6 s | 86,490 a second | With [deferred writes and gathering](waves.md) off: 79,167 |
 
-Nothing was unfinished. **The lone writer's median is bought with idle cores** ([lone-commit](../journal/lone-commit.md)), and its tail is worse than PostgreSQL's. On six busy cores it took 1.7 ms, and PostgreSQL 1.5 to 1.8.
+Nothing was unfinished. **The lone writer's median is bought with idle cores** ([lone-commit](lone-commit.md)), and its tail is worse than PostgreSQL's. On six busy cores it took 1.7 ms, and PostgreSQL 1.5 to 1.8.
 In the first run of `peak` the ordinary classes were confirmed as quickly as ever, but seen later (42 to 45 ms at p99, where the long runs have 26 to 32). We do not know why.
 
 ### `peak --scale 0.25`
@@ -154,7 +156,7 @@ Each class has its confirmation's p50 / p99 / p99.9, and then **its visible p99*
 Three runs of 15 s of `64e6ed9`, which has the last fixes, gave a worst p99 of 46, 32 and 35 ms with nothing unfinished. In each long run the servers' live heap grew by 23% from before the warm-up. That is most likely the log since the last checkpoint and the feed's tail, which are bounded: in 12 minutes at `--scale 0.01 --rate 2`, one server's went from 88 MB to 201 in two minutes, and then stayed between 179 and 222.
 
 **This needs a quiet host.** The first run below, which was also the first on its machine, lost one core to the host and missed the targets. Long runs of older code on busy hosts gave the header a p99 of 1 to 2 s, or left it behind
-([why](../journal/racing-turns.md)). That code has had no long run on a host as quiet as this one, so the table above does not show how much of the gain is ours.
+([why](racing-turns.md)). That code has had no long run on a host as quiet as this one, so the table above does not show how much of the gain is ours.
 
 These are one run each. Those of `074e27b` came between the long runs, with 30 s measured after 20. The older code ran on other machines of the same kind, for 15 s after 10.
 
@@ -168,12 +170,12 @@ These are one run each. Those of `074e27b` came between the long runs, with 30 s
 
 - **TLS** cost the servers about a core, or a tenth, and a commit 1 to 2 ms at the median, against the long runs.
 - **The frozen server** stalled commits for 0.44 s and views for 0.66 s. The longest transaction took 1.4 s. For the rest of the run each second's visible p99 was 41 to 49 ms, where it had been 26.
-- **[The console](performance/LoneConsole.java)** has a JVM to itself, with `-Xmx128m -XX:+UseSerialGC`. It opens four yard shares and the hot berth, watches and browses, but sends nothing. It held 20 MB, and
+- **[The console](performance-0.2.0/LoneConsole.java)** has a JVM to itself, with `-Xmx128m -XX:+UseSerialGC`. It opens four yard shares and the hot berth, watches and browses, but sends nothing. It held 20 MB, and
   used 9.5% of a core in its first 20 s and 4.4% in the next 20.
 
 ### `moves`
 
-![Moves a second](performance/moves.svg)
+![Moves a second](performance-0.2.0/moves.svg)
 
 Servers and clients shared 16 cores, and the others were idle. Each run measured 10 s, and those on one machine took turns. Next to nothing was stolen. Times are to confirmation.
 
@@ -181,7 +183,7 @@ Servers and clients shared 16 cores, and the others were idle. Each run measured
 |---|---|---|---|
 | **`3e3de35`, 1,024 in flight** (the default) | **94,040; 93,656; 101,729** | 9 to 10 | 24 to 26 |
 | **`3e3de35`, 2,048 in flight** | **94,859; 106,651; 115,540** | 16 to 19 | 59 to 71 |
-| `edf5674`, before [commits were made cheaper](../journal/cost-of-a-commit.md) | 81,591; 73,920; 79,219 | 12 to 13 | 28 to 35 |
+| `edf5674`, before [commits were made cheaper](cost-of-a-commit.md) | 81,591; 73,920; 79,219 | 12 to 13 | 28 to 35 |
 | PostgreSQL with synchronous standbys, 128 clients | 19,188 | 6.3 | 17 |
 | *On another machine, within the hour:* | | | |
 | `f0e457b` | 91,591; 91,503; 96,165 | 10 | 26 to 27 |
@@ -192,9 +194,9 @@ Servers and clients shared 16 cores, and the others were idle. Each run measured
 That is 4.9 to 5.3 times PostgreSQL, or up to 6.0 with 2,048 in flight, and twice `v0.1.0`. etcd's run failed at its start on both machines, most likely as they lacked `etcd-server`; it made 2,061 a second
 [on a busier one](../verify/peers/README.md).
 
-The loop is closed, and each wave of commits passes through the client's loop, a gateway and a leader in turn ([the profiles](../journal/cost-of-a-commit.md)). The busiest share has only 250 empty slots, so more than 2,048 in flight
-[gains nothing](../journal/conflicts-within-a-process.md#lobbies). The target of 190,000 a second needs a latency under 11 ms with no thread over about 5 µs a commit. The client's loop and the lane
-take 18 between them, so [both must be split](../journal/waves.md#what-would-reach-the-target), and the total halved. That is not built.
+The loop is closed, and each wave of commits passes through the client's loop, a gateway and a leader in turn ([the profiles](cost-of-a-commit.md)). The busiest share has only 250 empty slots, so more than 2,048 in flight
+[gains nothing](conflicts-within-a-process.md#lobbies). The target of 190,000 a second needs a latency under 11 ms with no thread over about 5 µs a commit. The client's loop and the lane
+take 18 between them, so [both must be split](waves.md#what-would-reach-the-target), and the total halved. That is not built.
 
 ### One writer, and 400 on one object
 
@@ -212,10 +214,10 @@ On the other machine, PostgreSQL's one client took 1.14, 1.07 and 1.15 ms, and I
 
 | Question | What won | Figures |
 |---|---|---|
-| One group, 6, or one for each share | One, at these sizes | [groups](../journal/groups.md) |
-| The beat | 10 to 20 ms. It sets the time to be seen, and hardly the CPU | [frames](../journal/frames.md) |
-| The client's versions; values off the heap | Packed pages with a tail, on the heap | [client-views](../journal/client-views.md#packed-pages) |
-| The collector | Shenandoah: generational in servers, and not in drivers | [collector](../journal/collector.md) |
+| One group, 6, or one for each share | One, at these sizes | [groups](groups.md) |
+| The beat | 10 to 20 ms. It sets the time to be seen, and hardly the CPU | [frames](frames.md) |
+| The client's versions; values off the heap | Packed pages with a tail, on the heap | [client-views](client-views.md#packed-pages) |
+| The collector | Shenandoah: generational in servers, and not in drivers | [collector](collector.md) |
 
 ### To repeat
 
@@ -226,4 +228,4 @@ On the other machine, PostgreSQL's one client took 1.14, 1.07 and 1.15 ms, and I
     taskset -c 16-31 ./hawser bench moves --duration 5s --writers 1
     taskset -c 16-31 ./hawser bench storm --duration 8s
     verify/peers/build.sh && CPUS=16-31 OPTS=-Dseconds=10 verify/peers/run.sh postgres load warm:128 move:128 move:1 hot:backoff
-    docs/performance/plot-moves.py
+    journal/performance-0.2.0/plot-moves.py
