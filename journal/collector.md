@@ -47,3 +47,17 @@ At first `hawser server` kept a growing ZGC heap, since a fixed heap needs a siz
 `FixedHeap` derives the rest: ZGC where shared memory has huge pages, as in the runs on many machines, and else Shenandoah, as in those on one. The benchmark's own servers use the same setting.
 
 The size must be known before the JVM starts. The launcher could pick it out of the file with `sed`, but that would be a second parser of TOML and of the flags, with a second copy of the rules above. It runs a small JVM first instead.
+
+## Generational Shenandoah crashed a store
+
+In a run across machines a store's JVM (Temurin 25.0.3) died with a segmentation fault while it marked the young generation. That is once in about 880 starts of a server. The cluster lost nothing.
+[Others have seen rare crashes in that mode](https://github.com/adoptium/adoptium-support/issues/1386), and a collector that follows a bad pointer might as well corrupt an object silently. So servers no longer use it.
+
+It had also bought little. Its young collections took 2.5 to 3.5 s of every 12 to 15, apparently because they still traced all the data. While one ran, a leader's thread that was two thirds busy fell behind by up to a second.
+
+| Full `peak`, 6 groups, one run each on the same machines | Leaders' threads | Followers' | `status`, visible p50 / p99 |
+|---|---|---|---|
+| Generational Shenandoah | 60 to 69% | 21 to 29% | 64 / 449 ms |
+| ZGC, without huge pages | 69 to 73% | 26 to 30% | 75 / 326 ms |
+
+In another run, three stores had ZGC with huge pages, and their leaders' threads were about a tenth busier than those machines' had been, against the other three.

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 /** An installed JDK. The {@code hawser} script chooses and sets one up by the same rules. */
 public record Jdk(Path home, int version) {
     static final String ZGC = "-XX:+UseZGC";
-    private static final String GENERATIONAL = "-XX:ShenandoahGCMode=generational";
-    static final List<String> SHENANDOAH =
-            List.of("-XX:+UseShenandoahGC", GENERATIONAL, "-XX:+UseCompactObjectHeaders");
+
+    /** It has one generation, because the generational mode of JDK 25 crashes now and then. See {@code journal/collector.md}. */
+    static final List<String> SHENANDOAH = List.of("-XX:+UseShenandoahGC", "-XX:+UseCompactObjectHeaders");
 
     private static final Pattern VERSION = Pattern.compile("^JAVA_VERSION=\"(\\d+)", Pattern.MULTILINE);
 
@@ -57,12 +57,11 @@ public record Jdk(Path home, int version) {
             return List.of();
         }
         var options = new ArrayList<>(SHENANDOAH);
-        options.remove(GENERATIONAL);
         options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
         return options;
     }
 
-    /** Tells whether there is a generational Shenandoah. Oracle's builds lack it. */
+    /** Tells whether there is a Shenandoah with compact headers. Oracle's builds lack that collector. */
     boolean hasShenandoah() {
         return version >= 25 && !read(home.resolve("release")).contains("Oracle");
     }

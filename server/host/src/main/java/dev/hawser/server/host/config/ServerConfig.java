@@ -55,7 +55,7 @@ public record ServerConfig(
         String listen = settings.address("listen").orElse(DEFAULT_ADDRESS);
         int cores = Runtime.getRuntime().availableProcessors();
         // Replicas that share a thread wait for each other's batches. Lanes are fewer, as each sends its own packets.
-        int storeThreads = Math.max(1, Math.min(8, cores / 2));
+        int storeThreads = Math.min(8, cores);
         int gatewayThreads = Math.max(1, Math.min(4, cores / 4));
         int maxConnections = settings.number("limits.connections", 1, 1_000_000, 20_000);
         var config = new ServerConfig(
