@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
+import dev.hawser.simulation.world.Weather;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -52,6 +53,21 @@ class HotHandoffTest {
         story.passMillis(500);
 
         assertThat(commitsInTwoSeconds()).isGreaterThan(calm * 8 / 10);
+    }
+
+    @Test
+    void commitsAcrossGroupsOnOtherKeysOfTheHotShareDoNotSlowTheHandoff() {
+        story.cluster.network().setWeather(Weather.calm(1_500));
+        story.passMillis(1_000);
+        int alone = commitsInTwoSeconds();
+
+        new Writers(story, 20, List.of(gateway)).repeat("move", (writer, tx) -> {
+            writer.share("share0").counter("arrivals").add(tx, 1);
+            writer.share("share1").counter("departures").add(tx, 1);
+        });
+        story.passMillis(1_000);
+
+        assertThat(commitsInTwoSeconds()).isGreaterThan(alone * 97 / 100);
     }
 
     @Test

@@ -240,7 +240,6 @@ final class Batcher {
         if (!overtaking.isEmpty()) {
             context.loop().execute(() -> {
                 if (!stopped && !overtaking.isEmpty() && !isInFlight(true)) {
-                    proposedStamp = stamp();
                     proposeFrom(overtaking, true);
                 }
             });
@@ -252,15 +251,16 @@ final class Batcher {
         if (stopped) {
             return;
         }
-        proposedStamp = stamp();
-        while (!early.isEmpty() && early.element().time() <= proposedStamp) {
-            queued.add(early.remove().item());
-        }
         proposeFrom(queued, false);
         dueAtMicros = queued.isEmpty() ? NEVER : context.nowMicros();
     }
 
     private void proposeFrom(Deque<Item> waiting, boolean overtakes) {
+        proposedStamp = stamp();
+        // Even a small batch takes these along. A commit that was left behind would hold its shares below this batch's commits.
+        while (!early.isEmpty() && early.element().time() <= proposedStamp) {
+            waiting.add(early.remove().item());
+        }
         if (context.heap().isClusterFull()) {
             waiting.addFirst(new Item(new Command.ForbidGrowth(), unused -> {}));
         }
