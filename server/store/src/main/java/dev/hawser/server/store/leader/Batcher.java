@@ -257,7 +257,8 @@ final class Batcher {
 
     private void proposeFrom(Deque<Item> waiting, boolean overtakes) {
         proposedStamp = stamp();
-        // Even a small batch takes these along. A commit that was left behind would hold its shares below this batch's commits.
+        // Even a small batch takes these along. A commit that was left behind would hold its shares below this batch's
+        // commits.
         while (!early.isEmpty() && early.element().time() <= proposedStamp) {
             waiting.add(early.remove().item());
         }
