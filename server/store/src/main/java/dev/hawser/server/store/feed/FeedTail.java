@@ -1,5 +1,7 @@
 package dev.hawser.server.store.feed;
 
+import java.util.Objects;
+import java.util.ArrayList;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.server.peers.FeedEntries;
@@ -23,7 +25,11 @@ public final class FeedTail {
     record Kept(FeedStep step, long offset, long addedAtMicros) {}
 
     private final int limitBytes;
-    private final NavigableMap<Long, Kept> byPreviousIndex = new TreeMap<>();
+
+    /** In the order of the log, from {@link #first} on. The places before that are empty. */
+    private final List<@Nullable Kept> kept = new ArrayList<>();
+
+    private int first;
     private long endOffset;
 
     public FeedTail(int limitBytes) {
@@ -39,30 +45,31 @@ public final class FeedTail {
             clear();
             return;
         }
-        byPreviousIndex.put(step.previousIndex(), new Kept(step, endOffset, nowMicros));
+        kept.add(new Kept(step, endOffset, nowMicros));
         endOffset += step.entries().length
                 + STEP_OVERHEAD_BYTES
                 + HOLD_BYTES * step.closed().heldCount();
         while (exceeds(limitBytes)) {
-            byPreviousIndex.pollFirstEntry();
+            dropOldest();
         }
     }
 
     /** Lets go of old steps, or a group that has fallen quiet would keep a whole burst of writes for ever. */
     public void dropAddedBefore(long micros) {
-        while (exceeds(AGELESS_BYTES) && oldest().addedAtMicros() < micros) {
-            byPreviousIndex.pollFirstEntry();
+        while (exceeds(AGELESS_BYTES) && at(first).addedAtMicros() < micros) {
+            dropOldest();
         }
     }
 
     public void clear() {
-        byPreviousIndex.clear();
+        kept.clear();
+        first = 0;
     }
 
     @Nullable
     FeedStep after(long index) {
-        Kept kept = byPreviousIndex.get(index);
-        return kept == null ? null : kept.step();
+        int place = placeAfter(index);
+        return place < kept.size() && at(place).step().previousIndex() == index ? at(place).step() : null;
     }
 
     /** Returns one share's entries in the steps between two indexes, or null if those are no longer kept or the entries are too many. */
@@ -87,16 +94,44 @@ public final class FeedTail {
 
     /** Returns the size of the kept steps that follow the index. */
     long bytesAfter(long index) {
-        Map.Entry<Long, Kept> first = byPreviousIndex.ceilingEntry(index);
-        return first == null ? 0 : endOffset - first.getValue().offset();
+        return bytesFrom(placeAfter(index));
     }
 
     /** The oldest step is not counted, so one huge commit does not push hubs off the tail. */
     private boolean exceeds(int bytes) {
-        return !byPreviousIndex.isEmpty() && bytesAfter(oldest().step().index()) > bytes;
+        return bytesFrom(first + 1) > bytes;
     }
 
-    private Kept oldest() {
-        return byPreviousIndex.firstEntry().getValue();
+    private long bytesFrom(int place) {
+        return place < kept.size() ? endOffset - at(place).offset() : 0;
+    }
+
+    /** Returns the place of the first step that starts at the index or later. Most hubs want the newest, so the search starts there. */
+    private int placeAfter(long index) {
+        int low = first;
+        int high = kept.size();
+        for (int probe = high - 1; low < high; probe = (low + high) >>> 1) {
+            long previous = at(probe).step().previousIndex();
+            if (previous == index) {
+                return probe;
+            } else if (previous < index) {
+                low = probe + 1;
+            } else {
+                high = probe;
+            }
+        }
+        return low;
+    }
+
+    private void dropOldest() {
+        kept.set(first++, null);
+        if (2 * first >= kept.size()) {
+            kept.subList(0, first).clear();
+            first = 0;
+        }
+    }
+
+    private Kept at(int place) {
+        return Objects.requireNonNull(kept.get(place));
     }
 }
