@@ -1,16 +1,13 @@
 package dev.hawser.server.store.feed;
 
-import java.util.Objects;
-import java.util.ArrayList;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.store.log.FeedStep;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The last steps of a group's feed. Every replica keeps them, so that hubs carry on where they were after a failover. */
@@ -69,7 +66,9 @@ public final class FeedTail {
     @Nullable
     FeedStep after(long index) {
         int place = placeAfter(index);
-        return place < kept.size() && at(place).step().previousIndex() == index ? at(place).step() : null;
+        return place < kept.size() && at(place).step().previousIndex() == index
+                ? at(place).step()
+                : null;
     }
 
     /** Returns one share's entries in the steps between two indexes, or null if those are no longer kept or the entries are too many. */

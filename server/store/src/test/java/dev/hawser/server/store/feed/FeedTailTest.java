@@ -46,6 +46,22 @@ class FeedTailTest {
         assertThat(large.bytesAfter(0) >> 20).as("megabytes that stay").isEqualTo(8);
     }
 
+    @Test
+    void findsEachKeptStepWhileOldOnesGo() {
+        // Not every entry of the log is a batch, so the indexes have gaps.
+        for (long newest = 3; newest <= 300; newest += 3) {
+            tail.add(new FeedStep(newest, newest + 3, ClosedTimes.NONE, new byte[72], List.of()), 0);
+
+            for (long index = 0; index <= newest + 3; index++) {
+                FeedStep step = tail.after(index);
+                // Each step counts 200 bytes, and the oldest is not counted.
+                boolean isKept = index > 0 && index % 3 == 0 && index <= newest && index >= newest - 15;
+                assertThat(step == null ? 0 : step.index()).isEqualTo(isKept ? index + 3 : 0);
+            }
+            assertThat(tail.bytesAfter(newest - 1)).isEqualTo(200);
+        }
+    }
+
     private void add(long previousIndex, int bytes) {
         tail.add(new FeedStep(previousIndex, previousIndex + 1, ClosedTimes.NONE, new byte[bytes], List.of()), 0);
     }
