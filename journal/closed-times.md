@@ -42,5 +42,8 @@ times by group with all else equal. The earlier run's 19 to 21 ms and this one's
   undecided, which used to mean that they were decided. With `Raise` it no longer does, and the answer could lie below a confirmed commit. We saw it
   by reading, before it ran. The answer now waits for the attempts themselves.
 - **A proposal must not pull the clock.** Servers used to advance their clocks to any commit's time. With proposals ahead of the clock, it would have run away.
+  One way was left: a group that votes last commits at the others' proposal, and replicas and hubs pulled their clocks up to its `last`. One seed in 24,000 noticed. With 30 writers that append to a queue in another group,
+  cluster time ran 35% fast, so commits in doubt were parked early. Our first cure let a clock lag the logged time by the headroom. But a gateway trusts a process's times only up to its own clock, so a turn's holder then waited
+  for the beat, and seed 2 failed. A clock now stands at the logged time until it has caught up, and makes new times from its own pace.
 
 Not built: a lag for the hot share alone, which would give the other processes their 3 ms back. It needs a `last` for each share.

@@ -40,7 +40,7 @@ public final class Courier {
     }
 
     public void send(Mailbox to, Message message) {
-        ByteWriter parcel = parcels.computeIfAbsent(to, unused -> writers.take().writeLong(clock.now()));
+        ByteWriter parcel = parcels.computeIfAbsent(to, unused -> writers.take().writeLong(clock.running()));
         message.write(parcel);
         if (parcel.size() >= FULL_PARCEL_BYTES) {
             parcels.remove(to);

@@ -180,7 +180,7 @@ public final class StoreGroup {
             Batch batch = leader != null ? leader.inFlight() : Batch.decode(command);
             invariant(batch.stamp() == Batch.stampOf(command), "the batch at index %s is not the one proposed", index);
             Applier.Result result = Applier.apply(state, index, batch);
-            context.clock().witness(state.last());
+            context.clock().onLogged(state.last());
             tail.add(result.step(), context.nowMicros());
             count(batch, result);
             countData();
@@ -215,7 +215,7 @@ public final class StoreGroup {
                     state = restored;
                     tail.clear();
                     countData();
-                    context.clock().witness(state.last());
+                    context.clock().onLogged(state.last());
                 }
             };
         }

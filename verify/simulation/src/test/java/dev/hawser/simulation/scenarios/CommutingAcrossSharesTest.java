@@ -6,6 +6,7 @@ import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.Transaction;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedClient;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,20 @@ class CommutingAcrossSharesTest {
         crowd.finish();
 
         assertThat(crowd.mostAttempts()).isEqualTo(1);
+    }
+
+    /** The group that votes last commits at the others' proposal, which lies ahead of every clock. */
+    @Test
+    void appendsDoNotMakeTheClustersTimeRunFast() {
+        startMoves((writer, tx) ->
+                writer.share("share0").queue("work", String.class).append(tx, "lift"));
+        story.passMillis(500);
+        SimulatedClient watcher = crowd.all.get(0).client;
+        long before = watcher.hawser().snapshot().time();
+
+        story.passMillis(2_000);
+
+        assertThat(watcher.hawser().snapshot().time() - before).isLessThan(Micros.ofMillis(2_020));
     }
 
     private void startMoves(BiConsumer<Writer, Transaction> edit) {

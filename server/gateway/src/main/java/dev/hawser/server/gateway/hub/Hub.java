@@ -168,7 +168,7 @@ public final class Hub {
 
     private void take(ToHub message) {
         if (message instanceof Feed feed) {
-            clock.witness(feed.closed().last());
+            clock.onLogged(feed.closed().last());
             progress(feed.group()).fed(feed.entries().length() > 0, loop.nowMicros());
             group(feed.group()).take(feed);
         } else if (message instanceof Pledge pledge) {
@@ -187,7 +187,7 @@ public final class Hub {
         } else if (message instanceof ToHub.NoCopy none) {
             group(none.group()).take(none);
         } else if (message instanceof Latest latest && hasBegun(latest.round())) {
-            clock.witness(latest.time());
+            clock.onLogged(latest.time());
             progress(latest.group()).answered(latest.round(), latest.time());
             loggedTime = Math.max(loggedTime, latest.time());
             heardFrom(latest.group(), latest.round());

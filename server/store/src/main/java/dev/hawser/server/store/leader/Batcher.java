@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.Batch;
@@ -95,7 +96,7 @@ final class Batcher {
         // The first stamp may lie ahead of the clock. Using it at once would pull the cluster's time forward at each
         // change of leader.
         firstBatchAtMicros =
-                context.nowMicros() + Math.max(0, stamp() - context.clock().now());
+                context.nowMicros() + Math.max(0, stamp() - context.clock().running());
     }
 
     boolean isFull() {
@@ -151,7 +152,7 @@ final class Batcher {
     /** Logs the command once the stamps reach the time. Logging a commit before its time would drag them forward. */
     void logAt(long time, @Nullable Command command, Callback callback) {
         // This keeps the wait short however far behind this clock is, and yet lets no proposal pull the clock along.
-        context.clock().witness(time - Margins.MAX_HEADROOM_MICROS);
+        context.clock().witness(time - ClusterClock.MAX_HEADROOM_MICROS);
         early.add(new Early(time, new Item(command, callback)));
         plan();
     }

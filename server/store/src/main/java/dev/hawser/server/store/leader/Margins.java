@@ -17,12 +17,6 @@ import java.util.function.LongSupplier;
  * settles where the waits are a small part of a handoff. A slow group then delays this group's watchers once, and not every handoff.
  */
 final class Margins {
-    /**
-     * How far ahead of its leader's clock a proposal can lie. It is no tunable, because all leaders must agree on it: a time that lies
-     * further ahead is taken for news of a faster clock, and pulls the others along.
-     */
-    static final long MAX_HEADROOM_MICROS = Micros.ofMillis(13);
-
     /** Slower votes and rounds come from a fault, and say nothing of the usual. */
     private static final long SLOWEST_MICROS = Micros.ofMillis(10);
 
@@ -59,13 +53,14 @@ final class Margins {
 
     /** Returns the time for a batch that is proposed now. */
     long stamp() {
-        return clock.now() - lagMicros();
+        return clock.running() - lagMicros();
     }
 
     /** Returns the proposal for the attempts that such a batch prepares. */
     long proposal() {
         boolean busy = voteWaitMicros > BUSY_PART * votesGapMicros && isRecent(votesInAtMicros);
-        return clock.now() + (busy ? Math.min((long) (headroomFactor * voteWaitMicros), MAX_HEADROOM_MICROS) : 0);
+        return clock.running()
+                + (busy ? Math.min((long) (headroomFactor * voteWaitMicros), ClusterClock.MAX_HEADROOM_MICROS) : 0);
     }
 
     /** Notes how long a batch took from being proposed to being applied. */

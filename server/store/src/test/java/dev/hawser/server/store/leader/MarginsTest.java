@@ -40,7 +40,7 @@ class MarginsTest {
             margins.onVotesIn(Micros.ofSeconds(1));
         }
 
-        assertThat(margins.proposal() - clock.now()).isLessThanOrEqualTo(Margins.MAX_HEADROOM_MICROS);
+        assertThat(margins.proposal() - clock.now()).isLessThanOrEqualTo(ClusterClock.MAX_HEADROOM_MICROS);
     }
 
     @Test
@@ -50,7 +50,7 @@ class MarginsTest {
             eager.onVotesIn(ROUND_MICROS);
         }
 
-        assertThat(eager.proposal() - clock.now()).isEqualTo(Margins.MAX_HEADROOM_MICROS);
+        assertThat(eager.proposal() - clock.now()).isEqualTo(ClusterClock.MAX_HEADROOM_MICROS);
     }
 
     @Test
