@@ -27,6 +27,9 @@ against torn views needs nothing new, and no promise rests on when a share is se
 - **Watchers.** If a returning share were reported as all new, a watcher's own copy would keep what had been deleted meanwhile. Its changes are counted from what that watcher last saw.
 - **The return was first a fresh copy.** Every process would download those shares at the same moment, with its view standing still meanwhile. `Reopen` names the old copy's view, and gets the entries or the net change.
 
+**A view that ran ahead of every disk.** Setting shares aside hurried a frame to the gateway's clock, and a view with no shares left went to that very time. In one seed that clock had leapt by two minutes and all servers then
+restarted, so the shares could not rejoin until the cluster's time had got there again. The frame is now hurried to a time that some group has logged.
+
 ## What was measured
 
 In the simulation (`LostGroupTest`), with a commit across both groups started every 20 ms, every commit on the healthy share takes under 50 ms from the third second on, also while the other share returns.

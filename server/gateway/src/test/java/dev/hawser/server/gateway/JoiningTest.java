@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
@@ -92,6 +93,21 @@ class JoiningTest {
         scene.second.failOver();
         scene.runMillis(200);
         assertThat(process.counters(berth)).containsKeys("heard", "unheard");
+    }
+
+    /** A share joins no lower than the view, and a time that is on no disk is gone if all servers restart. */
+    @Test
+    void aViewWhoseSharesAreAllSetAsideStaysAtATimeThatWasLogged() {
+        ScriptedProcess process = scene.process(yard);
+        scene.first.up = false;
+        scene.second.up = false;
+        long outageTime = scene.clock.now();
+        scene.runMillis(500);
+
+        process.say(new ToGateway.SetAside(List.of(yard.id())));
+        scene.runMillis(100);
+
+        assertThat(process.view).isLessThanOrEqualTo(outageTime);
     }
 
     @Test

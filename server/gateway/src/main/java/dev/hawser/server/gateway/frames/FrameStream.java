@@ -101,7 +101,8 @@ public final class FrameStream {
     /** Lets the frames go on without the shares. The next one is not left to the beat, as the view has stood still for them. */
     public void setAside(List<Integer> ids) {
         ids.forEach(id -> open.moveTo(aside, id));
-        hurry(routes.clock().now());
+        // With no share left the view goes to this very time. One from the clock could be lost if all servers restart.
+        hurry(routes.hub().loggedTime());
     }
 
     /** Follows a share to its new group, if the session holds it, and goes on with whatever has waited for it. */
