@@ -181,6 +181,18 @@ class CommitsTest {
         assertThat(process.take(Refused.class)).isEmpty();
     }
 
+    /** A process that has just been paused asks its gateway again, and should tell its caller the same as it did before. */
+    @Test
+    void aRefusalForALostGroupNamesTheShare() {
+        scene.second.up = false;
+        scene.runMillis(3_000);
+
+        scene.submit(process, yard, berth);
+        scene.runMillis(10);
+
+        assertThat(process.takeOne(Refused.class).problem().text()).contains(berth.name(), "no majority");
+    }
+
     @Test
     void whenAGroupStaysAwayOnlyWhatWasNeverSentIsRefused() {
         scene.second.up = false;

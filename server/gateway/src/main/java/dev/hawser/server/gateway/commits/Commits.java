@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -14,6 +15,7 @@ import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Encoded;
+import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
@@ -111,7 +113,7 @@ public final class Commits {
     private @Nullable Problem whyNotNow(Committer from, Attempt attempt, List<Integer> groups) {
         for (int group : groups) {
             if (routes.isUnreachable(group)) {
-                return Routes.unavailable(group);
+                return unavailable(from.caller(), attempt, group);
             }
             // A process with nothing else in flight is not the cause of an overload, and a rerun has been paid for.
             if (load(group).isFull() && !from.account().isEmpty() && attempt.rank() == 0) {
@@ -119,6 +121,20 @@ public final class Commits {
             }
         }
         return null;
+    }
+
+    /** Names the share, as the client does when it knows of the outage itself. */
+    private static Problem unavailable(Caller caller, Attempt attempt, int group) {
+        for (Part part : attempt.parts()) {
+            OpenShare share = caller.share(part.share());
+            if (share != null && share.group() == group) {
+                return new Problem(
+                        Problem.Code.UNAVAILABLE,
+                        "share '" + share.entry().name()
+                                + "' is unavailable: its group has no majority, or is cut off from this gateway");
+            }
+        }
+        return Routes.unavailable(group);
     }
 
     private List<Request> requests(Split split, long rank, int bytes) {
