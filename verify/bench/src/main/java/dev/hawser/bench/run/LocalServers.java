@@ -2,7 +2,6 @@ package dev.hawser.bench.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
-import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.launch.ServerProcess;
 import java.time.Duration;
@@ -53,6 +52,6 @@ record LocalServers(List<ServerProcess> all, Hawser hawser) {
     }
 
     private JsonNode status() {
-        return Json.read(hawser.admin("status", "{}"), JsonNode.class);
+        return Placement.ask(hawser, "status", "{}");
     }
 }

@@ -30,11 +30,11 @@ import java.util.stream.Stream;
 public record Placement(
         Map<Integer, String> addresses, Map<Integer, List<Integer>> replicas, List<Integer> groups, int hotGroup) {
     private static final int DIRECTORY = 0;
-    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     /** Asks the cluster, which needs the admin right. */
     public static Placement of(Hawser hawser, Workload workload) {
-        JsonNode status = status(hawser);
+        JsonNode status = ask(hawser, "status", "{}");
         Map<Integer, List<Integer>> replicas = new HashMap<>();
         for (JsonNode group : status.path("groups")) {
             int leader = group.path("preferredLeader").asInt();
@@ -60,11 +60,11 @@ public record Placement(
     }
 
     /** Every machine asks at the same moment, and a gateway takes only so many of these questions at once. */
-    private static JsonNode status(Hawser hawser) {
-        long deadlineNanos = System.nanoTime() + STATUS_PATIENCE.toNanos();
+    static JsonNode ask(Hawser hawser, String command, String arguments) {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             try {
-                return Json.read(hawser.admin("status", "{}"), JsonNode.class);
+                return Json.read(hawser.admin(command, arguments), JsonNode.class);
             } catch (UnavailableException busy) {
                 if (System.nanoTime() > deadlineNanos) {
                     throw busy;
@@ -75,7 +75,7 @@ public record Placement(
     }
 
     private static Map<String, Integer> groupsByName(Hawser hawser, String prefix) {
-        JsonNode listing = Json.read(hawser.admin("shares", Json.write(Map.of("prefix", prefix))), JsonNode.class);
+        JsonNode listing = ask(hawser, "shares", Json.write(Map.of("prefix", prefix)));
         Map<String, Integer> groups = new HashMap<>();
         for (JsonNode share : listing.path("shares")) {
             groups.put(share.path("name").asText(), share.path("group").asInt());
