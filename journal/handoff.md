@@ -46,7 +46,7 @@ only together with their floors. [The page of figures](../docs/performance.md) h
 | And [a slow server's lead taken from it](slow-leaders.md) | 8.0; 8.7 | 5.0; 5.0 | 101 and 100; 279 and 995 | 74; 105 |
 | The first of those two builds again, on busier hosts | 31 | 15.7 | 32, never | 145 |
 | Later code on such hosts, 6 groups | 40 | 5.8 | 25, never | 449 |
-| With the changes of the last section, 12 groups | 16.6 | 7.4 | 60, never | 210 |
+| With the changes under *When the machines are slow*, and 12 groups | 16.6; 12.8 | 7.4; 6.5 | 60 and 78, never | 210; 116 |
 
 With `slow-server` at a quarter of the scale, the header went from 52 commits a second to 98.
 
@@ -79,4 +79,27 @@ but the build that had done best was no better on the same machines. A profile o
   that has nothing else to wait for.
 
 An attempt on a hot key gets a small batch of its own, where it used to take a second full one with it. That made a handoff about a tenth shorter. Its first form made seven hot keys in one group half as slow again, since each
-waited for the others' small batch although an ordinary one would have gone sooner. A story in the simulation caught that.
+waited for the others' small batch although an ordinary one would have gone sooner. A story in the simulation caught that. It also left behind the decisions that had come due, and each of those held the hot
+share below the new commit until the next ordinary batch. The trace showed it as 2.4 ms of waiting for the grant's frame, which is now 0.3.
+
+The machines decide more than any of this. In one run, with the same load on each, one store's leaders took 18% of a thread and the others' 33 to 45%.
+
+### Fewer packets, and other limits on the lag
+
+On these machines a packet is dear, and each round sends two to every gateway. So we tried to have gateways gather first attempts, and leaders without a hot key pause between batches.
+[fewer-packets.patch](handoff/fewer-packets.patch) applies to commit `7a68b499`, and switches every 4 s. The figures are of one run, with 16 s for each row. The header was behind throughout, so its rate is the inverse of a handoff.
+The hosts eased during the run, which favours each row over the one above by nearly one commit a second.
+
+| | The header's commits a second | `hotEntry`, visible p99, ms | Ordinary commits: confirmed p50, visible p99, ms |
+|---|---|---|---|
+| As it is | 70 | 268 | 49, 109 |
+| Gathering for 2 ms | 74 | 272 | 47, 105 |
+| That, and a batch every 8 ms at most | 82 | 234 | 49, 106 |
+| Those two, with a lag of up to 60 ms and not 30 | 87 | 209 | 48, 106 |
+| Those two, with a lag of up to 15 ms | 77 | 182 | 34, 83 |
+| Gathering for 4 ms, and a batch every 8 ms | 86 | 219 | 47, 100 |
+
+The p99s are medians of single seconds. Two other runs gave the header 12% for gathering and 16% for both.
+
+We kept neither. Each gains about a tenth or less, they do not bring the header within its target, and both are waits that a network with cheap packets would pay for in vain. They are the first things to try on a
+network like this one. The short lag is a real trade: it gives the ordinary classes 14 ms and takes a tenth from the header. We kept the long one, since the worst class is the measure.
