@@ -31,6 +31,9 @@ An empty flush written when the log goes quiet closes that gap, but for half a s
 We considered repairing single entries from peers. But the flushes before the damage are just an old disk, which [rejoining](rejoining.md) has to handle anyway. So
 we set the rest aside, for all groups. It costs a longer catch-up and needs no protocol.
 
+One seed in 50,000 cut a write short just after its first stamp, in a recycled file. The checksum left that stamp out, so the old flush behind it seemed intact, its sequence did not follow, and a server
+with no other replica refused to start. A real disk writes a sector whole, but covering the stamp costs nothing, and the checksum now does.
+
 ## Groups that pin old segments
 
 Segments go oldest first, so one quiet group can keep them all. Asking it for a checkpoint is not enough: one small entry would cost writing 400 MB, and a group without a

@@ -115,10 +115,11 @@ record Flush(int version, long sequence, int offset, Slice payload) {
         return (HEADER_BYTES + payloadBytes + CELL_CONTENT_BYTES - 1) / CELL_CONTENT_BYTES;
     }
 
-    /** Covers all that follows it in the flush, later stamps included. */
+    /** Covers all else in the flush. Without the first stamp, a write that got no further would revive the old flush behind it. */
     private static int checksum(byte[] array, int at, int size) {
         int skipped = STAMP_BYTES + Integer.BYTES;
         var crc = new CRC32C();
+        crc.update(array, at, STAMP_BYTES);
         crc.update(array, at + skipped, size - skipped);
         return (int) crc.getValue();
     }

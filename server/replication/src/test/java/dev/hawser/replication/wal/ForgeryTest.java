@@ -35,6 +35,16 @@ class ForgeryTest {
     }
 
     @Test
+    void aWriteThatIsCutShortAfterItsStampDoesNotReviveWhatTheCellHeldBefore() throws IOException {
+        byte[] written = segment(2, List.of(HONEST, HONEST));
+        byte[] recycled = segment(1, List.of(HONEST, new byte[] {9, 9, 9}));
+        int secondFlush = segment(2, List.of(HONEST)).length;
+        System.arraycopy(written, 0, recycled, 0, secondFlush + Integer.BYTES);
+
+        assertThat(recover(2, recycled)).containsExactly(HONEST);
+    }
+
+    @Test
     void theRemainsOfATornFlushAreNeverARecord() throws IOException {
         byte[] torn = segment(1, List.of(valueThatImitates(segment(1, Collections.nCopies(200, HONEST)))));
         Arrays.fill(torn, 0, SECTOR_BYTES, (byte) 0);
