@@ -224,20 +224,30 @@ test('a share in which ever more calls await turns refuses them in good time', a
   expect(outcomes[0]).toMatchObject({ reason: 'overloaded' });
 });
 
-test('a process that was only cut off refuses no call that waits for a turn', async () => {
+test.each([0, 4000])('a cut-off after an outage of %i ms makes a process refuse no later call', async (outageMs) => {
   const { gateway, outcomes, rewrite } = await standingView();
+  for (let step = 0; step < outageMs / STEP_MS; step++) {
+    await gateway.endFrame(200 + step);
+    await gateway.pulse(YARD_ID);
+    await vi.advanceTimersByTimeAsync(STEP_MS);
+  }
+  if (outageMs > 0) {
+    await gateway.pulse();
+    await gateway.opened(REOPEN_REQUEST, YARD_ID);
+    await gateway.endFrame(1000);
+  }
   for (let left = 6000; left > 0; left -= STEP_MS) {
     if (left % 1000 === 0) rewrite('meanwhile');
     await vi.advanceTimersByTimeAsync(STEP_MS);
   }
   await gateway.welcome();
-  await gateway.endFrame(200);
+  await gateway.endFrame(2000);
   await gateway.pulse();
   await vi.advanceTimersByTimeAsync(STEP_MS);
   outcomes.length = 0;
 
   for (const key of ['a', 'b', 'c']) await gateway.deny(rewrite(key), key, 7);
-  for (let time = 201; time < 201 + 600 / STEP_MS; time++) {
+  for (let time = 2001; time < 2001 + 600 / STEP_MS; time++) {
     await gateway.endFrame(time);
     await gateway.pulse();
     await vi.advanceTimersByTimeAsync(STEP_MS);

@@ -35,7 +35,8 @@ export class RecentOutages {
       const isOver =
         nowMs - lastRefusalMs > 2 * TUNING.staleViewMs ||
         nowMs - untilMs > Math.min(untilMs - fromMs, TUNING.slowSpellMs);
-      if (viewStandsStill) this.#prolong(share, nowMs);
+      // The view of a process that is cut off stands still too, and that says nothing of the cluster.
+      if (viewStandsStill && connection.takesCommits) this.#prolong(share, nowMs);
       else if (isOver) this.#byShare.delete(share);
     }
   }

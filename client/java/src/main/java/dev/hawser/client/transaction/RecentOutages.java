@@ -60,7 +60,8 @@ final class RecentOutages {
             prolong(ALL_SHARES, nowMicros);
         }
         connection.unavailable().forEach(share -> prolong(share, nowMicros));
-        if (viewStandsStill) {
+        // The view of a process that is cut off stands still too, and that says nothing of the cluster.
+        if (viewStandsStill && connection.takesCommits()) {
             byShare.values().forEach(outage -> outage.prolong(nowMicros));
         }
         byShare.values().removeIf(outage -> isOver(outage, nowMicros));

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Sixty processes each start five calls a second on a few hot keys, which can take about a third more. Each second of backlog
@@ -85,10 +87,14 @@ class HotKeyBacklogTest {
         assertThat(calls).allMatch(Call::hasCommitted);
     }
 
-    @Test
-    void aProcessThatAloneWasCutOffIsRefusedNothingOnceItIsBack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProcessThatAloneWasCutOffIsRefusedNothingOnceItIsBack(boolean justAfterAnOutage) {
         story.cluster.network().setWeather(USUAL);
         offer(15);
+        if (justAfterAnOutage) {
+            takeTheStoresAway();
+        }
         Writer away = crowd.all.get(0);
         Runnable mend = story.cluster.network().partition(away.client.name()::equals, SimulatedServer::isServer);
         offer(8);
