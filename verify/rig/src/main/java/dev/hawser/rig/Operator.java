@@ -38,9 +38,12 @@ public final class Operator {
                 .allMatch(group -> caughtUp(group) > group.wanted().size() / 2);
     }
 
-    /** Tells whether every server is up and every replica has caught up, so that another disk may be lost. */
+    /**
+     * Tells whether every server is up and every replica has caught up, so that another disk may be lost. An overload does not
+     * count against that, since a busy machine can turn any load into one.
+     */
     public static boolean isWhole(ClusterStatus status) {
-        return status.problems().isEmpty()
+        return status.problems().stream().allMatch(problem -> problem.startsWith("overload:"))
                 && status.groups().stream()
                         .allMatch(group -> caughtUp(group) == group.replicas().size());
     }

@@ -111,6 +111,7 @@ public final class Referee implements Closeable {
         clients.finish();
         diary.note("the load has ended: " + clients.progress());
         demandRecovery();
+        demand(status -> status.problems().isEmpty(), "the cluster has a problem, though the load has ended,");
         new FinalState(lists, startNanos, load.patience(), diary).record(addresses.get(), history);
         diary.note("the slowest unknown resolved %s after the majorities were back"
                 .formatted(Diary.seconds(slowestResolution)));
