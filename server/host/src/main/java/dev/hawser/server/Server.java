@@ -104,7 +104,7 @@ public final class Server {
                 copy,
                 new DirectoryClient(loop, courier, copy, settings.silence()),
                 paths,
-                new SlowLeaders(loop::nowMicros, settings.silence()));
+                new SlowLeaders(loop::nowMicros, paths));
         heartbeats = new Heartbeats(
                 loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);

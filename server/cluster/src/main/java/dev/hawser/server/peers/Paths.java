@@ -218,6 +218,12 @@ public final class Paths implements Mesh {
                 && monotonicMicros.getAsLong() - heard.upSinceMicros() >= silence.microsOf(STEADY_TICKS);
     }
 
+    /** Returns how long this server has seen the other's present run up, or 0 if it is down. */
+    public long uptimeMicros(int server) {
+        Heard heard = ifUp(server);
+        return heard == null ? 0 : monotonicMicros.getAsLong() - heard.upSinceMicros();
+    }
+
     public boolean isFitToLead(int server, int group) {
         Heard heard = ifUp(server);
         return heard != null && heard.heartbeat().fitToLead().contains(group);

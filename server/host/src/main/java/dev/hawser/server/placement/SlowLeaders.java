@@ -2,6 +2,7 @@ package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,7 +29,7 @@ public final class SlowLeaders {
     private static final int PATIENCE_TICKS = 40;
 
     /** Trying the server again costs some seconds of slowness if it has not recovered, so that must be rare. */
-    private static final int REST_TICKS = 6000;
+    private static final int LONGEST_REST_TICKS = 6000;
 
     /** Groups that log less than this between two announcements are all about as idle. */
     private static final int IDLE_BYTES = 4 << 10;
@@ -38,14 +39,16 @@ public final class SlowLeaders {
     /** A group's latest announcement, and by how much its slow spells outweigh the others lately. */
     private record Pace(int server, ToServer.Leading leading, long slowMicros) {}
 
+    private final Paths paths;
     private final Silence silence;
     private final LongSupplier nowMicros;
     private final Map<Integer, Pace> byGroup = new TreeMap<>();
     private int slowServer;
     private long restsUntilMicros = Long.MIN_VALUE;
 
-    public SlowLeaders(LongSupplier nowMicros, Silence silence) {
-        this.silence = silence;
+    public SlowLeaders(LongSupplier nowMicros, Paths paths) {
+        this.paths = paths;
+        this.silence = paths.silence();
         this.nowMicros = nowMicros;
     }
 
@@ -64,13 +67,15 @@ public final class SlowLeaders {
                 leading.group(),
                 new Pace(server, leading, Math.max(0, Math.min(slowMicros, silence.microsOf(PATIENCE_TICKS)))));
         if (slowMicros >= silence.microsOf(PATIENCE_TICKS) && !isSlow(slowServer)) {
+            // A server that has just started may only be cold. If it is not, its rests grow quickly.
+            long restMicros = Math.min(2 * paths.uptimeMicros(server), silence.microsOf(LONGEST_REST_TICKS));
             LOG.warn(
-                    "Server {} replicates group {} far more slowly than other leaders do theirs, so it will lead nothing for {} minutes",
+                    "Server {} replicates group {} far more slowly than other leaders do theirs, so it will lead nothing for {} seconds",
                     server,
                     leading.group(),
-                    silence.microsOf(REST_TICKS) / Micros.ofSeconds(60));
+                    restMicros / Micros.ofSeconds(1));
             slowServer = server;
-            restsUntilMicros = nowMicros.getAsLong() + silence.microsOf(REST_TICKS);
+            restsUntilMicros = nowMicros.getAsLong() + restMicros;
         }
     }
 

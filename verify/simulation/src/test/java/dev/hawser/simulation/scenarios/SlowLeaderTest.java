@@ -30,6 +30,20 @@ class SlowLeaderTest {
     }
 
     @Test
+    void aServerThatWasSlowOnlyJustAfterItsStartSoonLeadsAgain() {
+        story.passMillis(500);
+        SimulatedServer cold = story.leaderOf("share1");
+        story.cluster.meshes().makeLate(cold.id(), Micros.ofMillis(10));
+        story.passMillis(6_000);
+        assertThat(story.shares.stream().map(story::leaderOf)).doesNotContain(cold);
+
+        story.cluster.meshes().makeLate(cold.id(), 0);
+        story.passMillis(30_000);
+
+        assertThat(story.shares.stream().map(story::leaderOf)).contains(cold);
+    }
+
+    @Test
     void aShortSlowSpellMovesNoLeader() {
         story.passMillis(500);
         SimulatedServer slow = story.leaderOf("share1");
