@@ -94,6 +94,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [silence](silence.md) | Can one table and one timeline replace seven judges of silence? |
 | [slow-holders](slow-holders.md) | How long may one turn keep others waiting, and how is a hot key shared with slow and distant writers? |
 | [lost-group](lost-group.md) | How does a view move on without a share whose group is down, and take it back? |
+| [recovery](recovery.md) | How soon is a full-size cluster normal after all stores restart or a group is lost, and what took the time? |
 | [deleting-shares](deleting-shares.md) | How can a share end and its name be used again, with nothing kept for each one that has gone? |
 | [moving-shares](moving-shares.md) | How does a share change its group under load, and why does an attempt name its groups? |
 | [busy-replicas](busy-replicas.md) | Why did a large commit cost a leader its place on busy cores, and how is a busy replica told from a dead one? |

@@ -18,7 +18,7 @@ As a follower the same server delays nobody, because a majority does without it.
 ## The rule
 
 `SlowLeaders` has it. Each leader already announces itself ten times a second, and now adds how long its rounds took and how much it logged. A server is slow if, for four seconds on balance, its rounds
-take twice those of the median other leader that logs about as much, and 2 ms more. The planner then gives its groups to others for ten minutes. Only one server counts as slow at a time, so a
+take twice those of the median other leader that logs about as much, and 2 ms more. The planner then gives its groups to others for ten minutes (later: for twice its uptime, if that is less; see [recovery](recovery.md)). Only one server counts as slow at a time, so a
 slow cluster does not pass its leads round in a circle.
 
 ## Measured

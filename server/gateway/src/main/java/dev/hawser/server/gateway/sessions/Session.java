@@ -223,7 +223,7 @@ final class Session implements Caller {
 
     /**
      * Tells whether the session outlasts its gateway's loss of all groups, given the gateways that are no better off. If the process
-     * has no others, it would only dial them in turn. The handshakes of all processes then starve the stores as they come back.
+     * has no others, it would only dial them in turn. The handshakes of all processes would then slow the stores as they come back.
      */
     boolean staysWhileCutOffWith(Set<String> gateways) {
         return operators || referrals.hasNoGatewayBut(gateways);
