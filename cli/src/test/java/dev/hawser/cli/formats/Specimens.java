@@ -10,6 +10,7 @@ import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.shares.IdRanges;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +93,13 @@ final class Specimens {
             return Instant.ofEpochMilli(random.nextInt(1 << 30));
         } else if (kind == ClosedTimes.class) {
             return ClosedTimes.of(1_000, new TreeMap<>(Map.of(7, (long) random.nextInt(1_000))));
+        } else if (kind == FeedFilter.class) {
+            long number = (long) make(long.class);
+            return new FeedFilter(
+                    number,
+                    Stream.generate(() -> random.nextInt(300))
+                            .limit(random.nextInt(3))
+                            .toList());
         } else if (kind == IdRanges.class) {
             return IdRanges.of(1 + random.nextInt(300)).plus(IdRanges.of(1 + random.nextInt(300)));
         } else if (kind == Shares.class) {

@@ -58,8 +58,11 @@ public final class DecoderFuzzer {
         for (int cell = 0; cell < cells; cell++) {
             flush.putInt(cell == 0 ? ~1 : 1).put(content.array(), 124 * cell, 124);
         }
-        return flush.putInt(4, checksum(Arrays.copyOfRange(flush.array(), 8, flush.capacity())))
+        byte[] covered = ByteBuffer.allocate(flush.capacity() - 4)
+                .put(flush.array(), 0, 4)
+                .put(flush.array(), 8, flush.capacity() - 8)
                 .array();
+        return flush.putInt(4, checksum(covered)).array();
     }
 
     /** Lays out a checkpoint without chunks, as docs/disk-format.md says. */
