@@ -9,7 +9,7 @@
 # On every machine:
 #   start [OPTION...]   the options are for 'bench peak' on the chair, and for 'bench join' on the crowd
 # On a server's machine, after it has lost power:
-#   restart [empty]     starts the server again, with its data or without
+#   restart [empty]     starts the server again, with its data or without, unless it is running
 # On the chair:
 #   look                shows how the run is going
 #   await TEXT SECONDS  waits until the chair's log has that text, and fails if it has not by then
@@ -83,7 +83,7 @@ configure_server() {
 
 start_server() {
   log_processor
-  "$hawser" server "${settings[@]}" >>"$out/server.log" 2>&1 &
+  flock "$data/running" "$hawser" server "${settings[@]}" >>"$out/server.log" 2>&1 &
 }
 
 found_server() {
@@ -113,8 +113,12 @@ chair_the_run() {
   log_processor
   start_assembly
   # Processes that found only some of the gateways up would crowd onto those.
-  for host in "${servers[@]}" "$me"; do
-    until is_listening "$host"; do echo "Waiting for the server on $host" && sleep 2; done
+  for host in "$me" "${stores[@]}"; do
+    until within 10 is_listening "$host"; do echo "Waiting for the server on $host"; done
+  done
+  local limit=$((SECONDS + 30))
+  for host in "${gateways[@]}"; do
+    within $((limit - SECONDS)) is_listening "$host" || echo "Going on without the gateway on $host"
   done
   : >"$out/events"
   keep_status_at "has begun" measuring >/dev/null &
@@ -190,6 +194,16 @@ await_leaders() {
   [[ $(tail -n 1 "$out/events") == *"$event" ]] || { within "$1" have_leaders && mark "$event"; }
 }
 
+# If another store has been lost meanwhile, a second empty disk would be more than the cluster promises to survive.
+empty_the_store() {
+  if (($(sum_of 'hawser_ready ' "${stores[@]}") == ${#stores[@]} - 1)); then
+    rm -rf "$data/server"
+    echo "The store starts empty."
+  else
+    echo "The store KEEPS its data, because another store is not ready."
+  fi | tee -a "$out/server.log"
+}
+
 mkdir -p "$out" "$data"
 ulimit -n "$(ulimit -Hn)"
 case $1 in
@@ -204,8 +218,8 @@ case $1 in
     fi
     ;;
   restart)
-    ! is_listening 127.0.0.1 || { echo "The server is running." && exit 0; }
-    [[ ${2:-} != empty ]] || rm -rf "$data/server"
+    flock -n "$data/running" true || { echo "The server is running." && exit 0; }
+    [[ ${2:-} != empty ]] || empty_the_store
     configure_server
     start_server
     ;;

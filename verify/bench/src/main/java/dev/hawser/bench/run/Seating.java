@@ -17,7 +17,7 @@ final class Seating {
     private Seating() {}
 
     /**
-     * Gives each service a machine, the largest to the largest, and with it the console that is next on the ring, so that
+     * Gives each service a machine, the larger ones to the busier, and with it the console that is next on the ring, so that
      * each watches the other's commits. The other machines get equal runs of neighbouring consoles.
      */
     static List<Seat> of(Workload workload, Map<String, Integer> coresByMachine) {
@@ -34,8 +34,10 @@ final class Seating {
             throw new RunFailedException("Only " + machines.size() + " machines have come. Each of the "
                     + services.size() + " services needs one, and the consoles need more.");
         }
-        services.sort(
-                Comparator.comparingInt(service -> -workload.sharesOf(service).size()));
+        int hotShare = workload.hotShare().orElse(-1);
+        services.sort(Comparator.<Integer>comparingInt(
+                        service -> -workload.sharesOf(service).size())
+                .thenComparing(service -> !workload.sharesOf(service).contains(hotShare)));
 
         List<Seat> seats = new ArrayList<>();
         for (int service : services) {

@@ -53,6 +53,18 @@ class SeatingTest {
     }
 
     @Test
+    void theHotServicesGetTheNextLargest() {
+        Map<String, Integer> machines = smallMachines(973);
+        IntStream.range(900, 942).forEach(number -> machines.put("load-" + number, 2));
+
+        assertThat(Seating.of(port, machines))
+                .filteredOn(seat -> machines.getOrDefault(seat.machine(), 0) == 2)
+                .hasSize(42)
+                .allMatch(seat -> port.sharesOf(seat.processes().get(0))
+                        .contains(port.hotShare().orElseThrow()));
+    }
+
+    @Test
     void tooFewMachinesAreExplained() {
         assertThatThrownBy(() -> Seating.of(port, smallMachines(150))).hasMessageContaining("Only 150 machines");
     }

@@ -116,7 +116,9 @@ public final class Peak implements Workload {
         }
         int shift = isConsole(process) ? 1 : 0;
         List<Integer> shares = new ArrayList<>(port.adjacentYards(station.firstYard(), station.yards() + shift));
-        shares.add(station.berth());
+        if (station.role() == Role.SERVICE || station.berth() == port.hotBerth()) {
+            shares.add(station.berth());
+        }
         return shares;
     }
 
