@@ -1,0 +1,66 @@
+# A run on a thousand machines
+
+The port's 3,150 processes are to run as operating-system processes on 1,000 machines, through five calm minutes and six faults. That run is costly, and is made once. So the question was what in `bench` would
+break at that size, or when machines go missing. [benchmarks.md](../docs/benchmarks.md#on-a-crowd-of-small-machines) says how a crowd works now. **Nothing on this page is of 1,000 machines.**
+
+## What parts could not do
+
+| In a run of parts | Why not with a thousand | In a crowd |
+|---|---|---|
+| Every part has a fixed number, and all wait for all | In an earlier run 11 of 200 machines could not be given the program. While we rehearsed, 4 of 90 machines vanished in one second | A roll call, and a chair that goes on without the missing |
+| Parts meet on the measured cluster | A thousand more sessions count as load when gateways divide the processes, and the faults would strike the meeting | A server of its own |
+| One sum of all tallies | A single lost machine leaves it unknown, and with it whether any confirmed commit is missing | A sum for each share. A lost machine of consoles costs 5 to 7 of the 400, and a service 17 |
+| Every part measures the floor | Each would probe once in 20 s, over a path gone cold | Twenty do |
+| Result files are collected by hand | About 70 MB in a thousand files | They are handed in at the assembly, and the chair writes one of under 1 MB |
+| One fault, at a planned moment | A fault may take half a minute to reach all machines, so no end can be planned | The load runs until the chair is told, and events are given by their time of day |
+
+We kept parts beside the crowd, because they need no server apart and can cause their own faults. A small HTTP coordinator in place of the assembly would have been more code than a share.
+
+With 973 imitated members in one JVM, whose results had the real sizes, the chair merged everything in 22 s on six busy cores. That was after short lists replaced the histograms of a console's seconds. We did not time it before; our estimate
+was over 200 s. On the same cores the chair loaded the full port into one server in 25 s, and a reader opened all 400 shares in 4 s and checked them in 11 s.
+
+## JVMs on one core
+
+We had expected that services would need two cores, and that the serial collector would do for consoles. Both guesses were wrong. Each machine of a rehearsal was given one variant, so the samples are small, and
+the machines' own speeds differ by a factor of two or more.
+
+| Machines of one core | Part of the core in use | Longest pause |
+|---|---|---|
+| 3 or 4 consoles, serial collector, quick compiler only | 0.11 to 0.49 | 133 ms, in a full collection for the classes' memory |
+| 3 or 4 consoles, Shenandoah, quick compiler only | 0.26 to 0.41 | under 1 ms |
+| 4 or 5 consoles, the same | 0.09 to 0.49 | not logged |
+| 4 or 5 consoles, Shenandoah, both compilers | 0.32 to **0.98** | not logged |
+| A service and a console, Shenandoah, both compilers for the service | 0.31 to 0.71 | under 1 ms in the one that was logged |
+| The same, quick compiler only | 0.56 | under 1 ms |
+
+In the run with the machine at 0.98, the header's p99 was 5 s, against 0.2 s in the run before. So one overloaded machine of hot consoles seems to be enough to spoil the headline, and the report now has each machine's load.
+An idle JVM with Shenandoah woke 212 times a second, and 20 times with the last line below.
+
+    -XX:+UseShenandoahGC -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch
+    -Xms320m -Xmx320m -XX:TieredStopAtLevel=1      for a console
+    -Xms1536m -Xmx1536m                            for a service
+    -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=100 -XX:ShenandoahControlIntervalMax=200 -XX:-ShenandoahPacing -XX:-UsePerfData
+
+## The rehearsals
+
+Each had three stores and two gateways of two cores, TLS, 60 s of warm-up and 100 calm seconds. Then came real losses of power, a partition and a pause. The servers were about two thirds busy, and half of all consoles were hot.
+
+| | 1 | 2 |
+|---|---|---|
+| Scale; processes; members | 0.04; 127; 38 | 0.045; 143; 37 of 38, and one destroyed under load |
+| Calm visible p99: worst ordinary class; header | 114 ms; 209 ms | 176 ms; 5,046 ms |
+| Floor's queued p99; idle | 59 ms; 21 ms | 65 ms; 39 ms |
+| *Seconds until ordinary calls were normal, after* | | |
+| the hot leader lost power | 1.4 | 6.3 |
+| a partition healed | 3.4 | 2.9 |
+| consoles resumed | 1.9 | 0 |
+| the hot share moved | 5.8 | 0 |
+| a store was emptied | 1.3 | 1.1 |
+| all stores lost power: until every group had a leader, and from then | 14 and 17.4 | 11 and 6.3 |
+| Unknown outcomes, all resolved | 939 | 242 |
+| Violations | 0 | 0, with 7 shares' tallies unchecked |
+
+Ordinary calls failed only in the partition and around the loss of all stores. Two things in the product showed:
+
+- A store whose JVM was still cold was taken for slow three times, and barred from leading for ten minutes: in a warm-up, after it came back empty, and after all had restarted.
+- When a restarted store took its leads back, the p99 of that second was about 1 s, which is more than losing it had cost.
