@@ -91,6 +91,28 @@ class CheckpointingTest {
     }
 
     @Test
+    void timersThatFireLateDoNotSlowTheFetchOfACheckpoint() {
+        var slow = new ReplicationSettings(100_000, 450_000, 8 << 10, 128, 16 << 10, 100, 10 << 10);
+        var cluster = new Cluster(1, 3, 3, 1, slow).start();
+        cluster.commit(1_500);
+        cluster.runMillis(2_000);
+        List<Network.Packet> packets = cluster.network().watch();
+        cluster.node(3).restartWith(new MemoryDisk());
+
+        long millis = 0;
+        for (; cluster.node(3).ledger().installs() == 0 && millis < 20_000; millis += 100) {
+            cluster.node(3).loop().pauseFor(80_000);
+            cluster.runMillis(100);
+        }
+
+        long pieces = packets.stream()
+                .filter(packet -> packet.message() instanceof Message.Piece)
+                .count();
+        assertThat(pieces).isGreaterThan(15);
+        assertThat(millis).as("128 bytes every 50 ms").isLessThan(50 * pieces + 500);
+    }
+
+    @Test
     void aCheckpointThatIsReplacedFasterThanThePaceAllowsArrivesAllTheSame() {
         var slow = new ReplicationSettings(100_000, 450_000, 8 << 10, 512, 16 << 10, 100, 40 << 10);
         var cluster = new Cluster(1, 3, 3, 1, slow).start();

@@ -48,7 +48,7 @@ final class CheckpointReceiver {
         long nextOffset;
         int piecesBeingWritten;
         long progressAtMicros;
-        long nextFetchMicros = Long.MIN_VALUE;
+        long nextFetchMicros;
         boolean resting;
         int retries;
 
@@ -88,6 +88,7 @@ final class CheckpointReceiver {
         boolean overtaken = transfer != null && transfer.source == leader;
         transfer = new Transfer(
                 leader, offer, overtaken, files.download(offer.last().index()));
+        transfer.nextFetchMicros = context.loop.nowMicros();
         advance(transfer);
     }
 
@@ -152,7 +153,9 @@ final class CheckpointReceiver {
             long bytesPerSecond = Math.max(
                     1 + context.settings.checkpointBytesPerSecond() / PACE_DIVISOR,
                     current.sizeBytes / MAX_PACED_SECONDS);
-            current.nextFetchMicros = now + Micros.ofSeconds(1) * context.settings.entryBytes() / bytesPerSecond;
+            // Counting from now would add each timer's lateness to the pace. Only a short delay is made up for.
+            long dueMicros = Math.max(current.nextFetchMicros, now - context.settings.heartbeatMicros());
+            current.nextFetchMicros = dueMicros + Micros.ofSeconds(1) * context.settings.entryBytes() / bytesPerSecond;
             return true;
         }
         if (!current.resting) {
