@@ -14,6 +14,7 @@ import dev.hawser.simulation.workload.Audit;
 import dev.hawser.simulation.workload.Plan;
 import dev.hawser.simulation.world.Dice;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -71,8 +72,9 @@ public final class Footrace {
         ListId inBusy = audit.lists().fresh(busy);
 
         Runnable mend = keepInTheDark(stage.groupOf(quiet), opening != Opening.READS_LIST || dice.chance(0.3));
+        List<CompletableFuture<?>> busyCommits = new ArrayList<>();
         for (int left = dice.oneOf(0, BUSY_COMMITS); left > 0; left--) {
-            start(runner, Plan.appending(List.of(audit.lists().fresh(busy))));
+            busyCommits.add(start(runner, Plan.appending(List.of(audit.lists().fresh(busy)))));
         }
         finish(start(
                 runner,
@@ -90,6 +92,8 @@ public final class Footrace {
         stage.timeline().runUntil(chase::isDone, Micros.ofMillis(30));
         mend.run();
         finish(chase);
+        // A session may be allowed as few as four commits in flight, and a gateway rightly refuses a fifth.
+        busyCommits.forEach(this::finish);
         audit.commit(runner, Plan.appending(prize), Stage.RECOVERY_MICROS);
     }
 
