@@ -31,7 +31,7 @@ allowed it and the Javadoc did not, so the judge at first allowed a time that wa
 
 No breach of safety, but three ways in which losing a minority refused transactions with most of their deadline left. A client refused at once after a second gateway had failed it, though others answered (119 refusals).
 A client that fell asleep during an outage woke with that verdict (60). A gateway that was [cut off](cut-off-gateways.md) refused for 0.2 s before it sent its processes elsewhere (5).
-[verification.md](../docs/verification.md#findings) has the later findings.
+[The results for 0.2.0](verifying-0.2.0.md#findings) have the later findings.
 
 ## Making the clients take shortcuts
 
@@ -84,13 +84,13 @@ Is the judge wrong not to excuse a stutter? No. The silence lasted about a secon
 link was held when, nor which gateway a process used. Our guess, made without reading the code, was that the scout is welcomed by a gateway that is not ready, or that its refusal is taken for the answer of all.
 
 One who read the code found another cause: the main session had been silent for 1.75 s, the last commits had come by a shortcut, and a shortcut's answers did not count. Since `d442ee0` they do.
-On that commit seeds 601, 201 and 404 [kept every row](../docs/verification.md#repeated-after-the-last-fixes), run once each. In 601 the stutter began 1.3 s into the restart, against 1.0 s, and the machine was much quieter, so the
+On that commit seeds 601, 201 and 404 [kept every row](verifying-0.2.0.md#repeated-after-the-last-fixes), run once each. In 601 the stutter began 1.3 s into the restart, against 1.0 s, and the machine was much quieter, so the
 same stall may not have come again. The audit has not shown why the two processes found no working gateway in that time.
 
 ## The runs with pledges and referrals
 
 All on `f1c56eb`, with seven or eight cores each (507 had 16), at loads of 5 to 60 at their starts and ends. The host withheld 18 to 29% of their cores' time. They came before
-[the repeated runs](../docs/verification.md#repeated-after-the-last-fixes) of that commit, and are not in its sums.
+[the repeated runs](verifying-0.2.0.md#repeated-after-the-last-fixes) of that commit, and are not in its sums.
 
 | Run | Faults | Commits | Result |
 |---|---|---|---|
