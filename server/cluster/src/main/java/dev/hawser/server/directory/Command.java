@@ -281,10 +281,15 @@ public sealed interface Command extends Message {
     /**
      * Starts to move a share, unless it is no longer in the group that the move was planned from. The two groups' leaders then carry
      * the move out. Moving a share to its own group calls off the move that is under way.
+     *
+     * @param byLoad whether the balancer planned it. It may have been on its way while an operator turned balancing off.
      */
-    record MoveShare(int share, int from, int to) implements Command {
+    record MoveShare(int share, int from, int to, boolean byLoad) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
+            if (byLoad && !state.layout().balancing()) {
+                return state;
+            }
             Directory directory = state.directory();
             ShareEntry entry = directory.shares().get(share);
             int groups = state.layout().groupCount();
@@ -306,7 +311,7 @@ public sealed interface Command extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(13).writeVarint(share).writeVarint(from).writeVarint(to);
+            out.writeByte(byLoad ? 16 : 13).writeVarint(share).writeVarint(from).writeVarint(to);
         }
     }
 
@@ -344,7 +349,7 @@ public sealed interface Command extends Message {
             case 10 -> new Release(in.readInt(), in.readInt());
             case 11 -> new BeginRestore(in.readLong(), in.readVarint());
             case 12 -> new FinishRestore(in.readLong());
-            case 13 -> new MoveShare(in.readInt(), in.readInt(), in.readInt());
+            case 13, 16 -> new MoveShare(in.readInt(), in.readInt(), in.readInt(), kind == 16);
             case 14 -> new EndMove(in.readInt(), in.readInt(), in.readInt());
             case 15 -> new SetBalancing(in.readBoolean());
             case 20 -> new BeginDelete(in.readInt());

@@ -95,7 +95,7 @@ public final class Admin {
         }
         control.client()
                 .submit(
-                        new Command.MoveShare(share.id(), share.group(), to),
+                        new Command.MoveShare(share.id(), share.group(), to, false),
                         answer.after(next -> answer.accept(new Order.Done(describe(
                                 Objects.requireNonNullElse(next.shares().get(share.id()), share))))));
     }

@@ -241,7 +241,7 @@ final class Transfers {
 
     private Step step(Transfer transfer, String reason) {
         List<Command> moves = transfer.shares.stream()
-                .<Command>map(share -> new Command.MoveShare(share, transfer.from, transfer.to))
+                .<Command>map(share -> new Command.MoveShare(share, transfer.from, transfer.to, true))
                 .toList();
         String named = transfer.shares.stream()
                 .limit(SHARES_NAMED)
