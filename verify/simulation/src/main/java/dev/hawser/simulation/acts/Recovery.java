@@ -3,6 +3,7 @@ package dev.hawser.simulation.acts;
 import dev.hawser.Snapshot;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.model.MapSubject;
@@ -18,6 +19,9 @@ import java.util.Set;
 
 /** After the faults: every unknown resolves, nothing stays blocked, and all copies come to hold the same. */
 public final class Recovery {
+    /** Within a tick and a trip, every leader has announced itself to every gateway. */
+    private static final long ANNOUNCED_MICROS = Micros.ofMillis(120);
+
     private final Stage stage;
     private final SimulatedCluster cluster;
     private final Audit audit;
@@ -32,6 +36,8 @@ public final class Recovery {
     public void play(List<SimulatedClient> survivors) {
         cluster.awaitReady();
         stage.timeline().note(() -> "act: recovery");
+        long healedAtMicros = stage.timeline().nowMicros();
+        boolean sharesAreMoving = isAnyShareMoving();
         SimulatedClient auditor = cluster.newClient(0);
         resolveAll(auditor);
         cluster.await(
@@ -41,6 +47,14 @@ public final class Recovery {
         resolveAll(auditor);
 
         cluster.await(auditor.open(stage.shares()), Stage.RECOVERY_MICROS, "a new process opens all shares");
+        if (sharesAreMoving) {
+            // The open shows that the gateway hears the shares' groups again, but not a group that one is about to
+            // arrive in.
+            stage.timeline()
+                    .runFor(Math.max(
+                            0,
+                            healedAtMicros + ANNOUNCED_MICROS - stage.timeline().nowMicros()));
+        }
         Job last = audit.commit(auditor, touchEverything(), Stage.RECOVERY_MICROS);
         audit.settle(auditor);
         viewEverything(auditor);
@@ -57,6 +71,12 @@ public final class Recovery {
             viewEverything(survivor);
         }
         auditor.hawser().close();
+    }
+
+    private boolean isAnyShareMoving() {
+        return cluster.gateways().stream()
+                .flatMap(gateway -> stage.shares().stream().map(gateway.catalog()::share))
+                .anyMatch(share -> share != null && share.isMoving());
     }
 
     private void resolveAll(SimulatedClient auditor) {
