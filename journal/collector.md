@@ -62,5 +62,5 @@ It had also bought little. Its young collections took 2.5 to 3.5 s of every 12 t
 
 In another run, three stores had ZGC with huge pages, and their leaders' threads were about a tenth busier than those machines' had been, against the other three.
 
-**Servers now use Shenandoah with one generation.** A store's heap has [half as many objects](store-cost.md) as it had, so tracing all of it is cheap enough. In the first run with it, and 12 groups, a store collected about every
+**Servers now use Shenandoah with one generation.** In the first run with it, and 12 groups, a store collected about every
 half minute, and `status` had a visible p99 of 116 ms, where the run before had 210. Other things changed between those two as well.

@@ -72,7 +72,7 @@ while our excerpts must come through gateways that each serve 400 processes. We 
 On busy hosts the header did not merely fall behind by as much as the floor had risen. Its handoff went to 40 ms and more beside floors of 6 or 7, and the hot entries collapsed with it. We first took that for a fault in later code,
 but the build that had done best was no better on the same machines. A profile of the leaders showed three things.
 
-- **A leader's thread was the limit.** It was 60 to 70% busy, mostly waiting for memory, and batching turns that into rounds of 11 ms. [Cheaper commits](store-cost.md) and a thread for each replica took it under half.
+- **A leader's thread was the limit.** It was 60 to 70% busy, mostly waiting for memory, and batching turns that into rounds of 11 ms. Twelve groups, which is the default, and a thread for each replica took it to about 40%. [Cheaper commits](store-cost.md) added little.
 - **A slow key stopped being hot.** Heat was counted in grants, at 20 a second, and a process heard of it only with its own grant. So a key whose turns had become slow lost its shortcuts, and after a change of leader it took a whole round
   of the queue to get them back. Two fifths of the header's turns went through gateways. Heat is now counted in requests, and the hint is the answer to the request.
 - **A long queue made each look at it dearer.** After every batch and every burst of messages the leader compared all attempts in flight with all turns at the front. It now does so only where their keys can meet, and only for a turn
