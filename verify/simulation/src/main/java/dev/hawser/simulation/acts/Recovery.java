@@ -1,6 +1,9 @@
 package dev.hawser.simulation.acts;
 
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
 import dev.hawser.Snapshot;
+import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
@@ -12,6 +15,7 @@ import dev.hawser.simulation.model.Subject;
 import dev.hawser.simulation.workload.Audit;
 import dev.hawser.simulation.workload.Job;
 import dev.hawser.simulation.workload.Plan;
+import dev.hawser.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,15 +51,7 @@ public final class Recovery {
         resolveAll(auditor);
 
         cluster.await(auditor.open(stage.shares()), Stage.RECOVERY_MICROS, "a new process opens all shares");
-        if (sharesAreMoving) {
-            // The open shows that the gateway hears the shares' groups again, but not a group that one is about to
-            // arrive in.
-            stage.timeline()
-                    .runFor(Math.max(
-                            0,
-                            healedAtMicros + ANNOUNCED_MICROS - stage.timeline().nowMicros()));
-        }
-        Job last = audit.commit(auditor, touchEverything(), Stage.RECOVERY_MICROS);
+        Job last = commitEverything(auditor, sharesAreMoving ? healedAtMicros + ANNOUNCED_MICROS : 0);
         audit.settle(auditor);
         viewEverything(auditor);
         for (SimulatedClient survivor : survivors) {
@@ -71,6 +67,26 @@ public final class Recovery {
             viewEverything(survivor);
         }
         auditor.hawser().close();
+    }
+
+    /**
+     * Demands a commit at once. The open has shown that the gateway hears the shares' groups again, but not a group that a share was about
+     * to arrive in. So until the given time, one refusal for a silent group is right.
+     */
+    private Job commitEverything(SimulatedClient auditor, long allHeardAtMicros) {
+        Job job = audit.start(auditor, touchEverything(), TransactionOptions.DEFAULT);
+        cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " commits");
+        long untilHeardMicros = allHeardAtMicros - stage.timeline().nowMicros();
+        if (untilHeardMicros > 0
+                && job.outcome() instanceof Outcome.Refused<?> refused
+                && refused.reason() == RefusalReason.UNAVAILABLE) {
+            stage.timeline().runFor(untilHeardMicros);
+            return audit.commit(auditor, touchEverything(), Stage.RECOVERY_MICROS);
+        }
+        Violation.require(
+                job.outcome() instanceof Outcome.Committed<?> committed && committed.inView(),
+                () -> "expected that " + job + " commits, but it ended as " + job.outcome());
+        return job;
     }
 
     private boolean isAnyShareMoving() {
