@@ -196,9 +196,18 @@ The other suspicions were settled by reading, except where a run is named.
 | A gateway refuses as expired a copy of an attempt that has committed. | The process counts that as one copy's refusal, and the earlier copy keeps the outcome unknown. |
 | `heardThrough` passes a commit in a share that is aside. | It could, but the id then resolves as expired after an hour and not a day, and never wrongly. |
 
+The same reader then read what was changed up to the release's freeze: times in the trees' leaves, prefetching, the checkpoint's writer, the feed's tail and filter, small batches that take commits along, and the clock's
+two readings. Nothing was found there.
+
+**The reading missed a bug that a seed found an hour later:** a write that was torn just after its first stamp made a recycled file look damaged ([write-ahead-log](write-ahead-log.md)). The reader had taken over the format's
+premise that a disk writes a cell whole or not at all.
+
 ### The tests that were changed meanwhile
 
 | Test | Verdict |
 |---|---|
 | The audit's `Aftermath`, and its deadline for a slow body | Looser in three places where it had contradicted the documents. Each allowance needs evidence from the caller's own connection, and has a doctored record. That for a process which has just woken does not ask which share the call used. |
 | `RecoveryUnderLoadTest`'s reader is given only the gateway that it can reach | As strict. The time is still taken from the first chunk to the last. |
+| Torture's `isWhole` passes over an overload | The old one was wrong, as a busy machine makes a true overload. A clean status is now demanded once the load has ended. But torture no longer notices an overload that a fault leaves behind for as long as the load lasts. The audit and `HotKeyBacklogTest` still do. |
+| `Footrace` lets its busy commits end before it demands another | As strict. The race is over by then, and the old one could exceed a limit that it had drawn itself. |
+| `Recovery` waits until 120 ms after the healing, if shares are moving | Looser by that much. The old one could demand a commit before the gateway had heard from the share's new group, which nothing promises. The commit must still succeed at its first call. |
