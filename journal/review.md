@@ -210,4 +210,4 @@ premise that a disk writes a cell whole or not at all.
 | `RecoveryUnderLoadTest`'s reader is given only the gateway that it can reach | As strict. The time is still taken from the first chunk to the last. |
 | Torture's `isWhole` passes over an overload | The old one was wrong, as a busy machine makes a true overload. A clean status is now demanded once the load has ended. But torture no longer notices an overload that a fault leaves behind for as long as the load lasts. The audit and `HotKeyBacklogTest` still do. |
 | `Footrace` lets its busy commits end before it demands another | As strict. The race is over by then, and the old one could exceed a limit that it had drawn itself. |
-| `Recovery` waits until 120 ms after the healing, if shares are moving | Looser by that much. The old one could demand a commit before the gateway had heard from the share's new group, which nothing promises. The commit must still succeed at its first call. |
+| `Recovery` excuses one refusal as unavailable, within 120 ms of the healing and only while shares are moving | Looser by just that. The old one could demand a commit before the gateway had heard from the share's new group, which nothing promises. A second call must then commit, and all else is demanded as before. |
