@@ -335,8 +335,9 @@ final class FollowedGroup {
      * Does the periodic work.
      *
      * @param limitBytes the size at which a tail is cut however young it is
+     * @param keepIdleMicros how long the copy of a share stays after its last session has gone
      */
-    void tick(int limitBytes) {
+    void tick(int limitBytes, long keepIdleMicros) {
         ticks++;
         policy.tick(closed.lowest());
         if (!isInUse()) {
@@ -348,7 +349,7 @@ final class FollowedGroup {
         List<HeldShare> due = shares.values().stream()
                 .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > limitBytes)
                 .toList();
-        due.forEach(share -> sweep(share, limitBytes));
+        due.forEach(share -> sweep(share, limitBytes, keepIdleMicros));
         stopIfUnused();
     }
 
@@ -361,10 +362,10 @@ final class FollowedGroup {
         }
     }
 
-    private void sweep(HeldShare share, int limitBytes) {
+    private void sweep(HeldShare share, int limitBytes, long keepIdleMicros) {
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = silence.microsOf(SWEEP_TICKS) * share.idleSweeps;
-        if ((idleMicros > settings.idleShareMicros() || share.tap().isDeleted()) && dropIfUnheld(share)) {
+        if ((idleMicros > keepIdleMicros || share.tap().isDeleted()) && dropIfUnheld(share)) {
             return;
         }
         if (share.isLive()) {

@@ -225,8 +225,10 @@ public final class Hub {
             inTouch = false;
         }
         int tailLimitBytes = TailPolicy.limitBytes(settings, countSwollenTails());
+        // A full heap here would stop the data from growing everywhere, which copies that nobody uses are not worth.
+        boolean isShortOfMemory = paths.isUp(courier.self()) && !paths.isRoomy(courier.self());
         for (FollowedGroup group : List.copyOf(groups.values())) {
-            group.tick(tailLimitBytes);
+            group.tick(tailLimitBytes, isShortOfMemory ? 0 : settings.idleShareMicros());
             if (group.progress().isFeedStalled()) {
                 giveUpMovedShares(group);
             }
