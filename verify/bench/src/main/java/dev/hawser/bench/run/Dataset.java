@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -77,8 +76,9 @@ public final class Dataset {
         if (part == 0) {
             // In one call, as the guide to operations advises. They are empty, so opening them all costs nothing.
             hawser.create(names).forEach(Share::close);
-        } else {
-            awaitShares();
+            hawser.create(createdMarker()).close();
+        } else if (!Waits.until(() -> hawser.list(createdMarker()).contains(createdMarker()), DEADLINE)) {
+            throw new RunFailedException("The first part has not created the shares.");
         }
         inBatches(hawser, part, loaders, (numbers, shares) -> {
             List<CompletableFuture<? extends Outcome<?>>> loads = new ArrayList<>();
@@ -95,10 +95,9 @@ public final class Dataset {
         });
     }
 
-    private void awaitShares() {
-        if (!Waits.until(() -> Set.copyOf(hawser.list(workload.prefix())).containsAll(names), DEADLINE)) {
-            throw new RunFailedException("The first part has not created the shares.");
-        }
+    /** Says that the first part has closed the shares again. Until then it would be sent all that the others load. */
+    private String createdMarker() {
+        return workload.prefix() + "created";
     }
 
     /** Checks fresh copies of all shares while nobody writes, and returns the sum of each one's tallies. */
