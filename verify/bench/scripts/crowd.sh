@@ -109,6 +109,22 @@ keep_status_at() {
   await "$1" 3600 && { operate status || true; operate status --shares bench/; } >"$out/$2.status" 2>&1 || true
 }
 
+# A machine that is up refuses a connection to a port on which nothing listens.
+is_up() { [[ $(LC_ALL=C timeout 5 bash -c ": <>/dev/tcp/$1/$PORT" 2>&1) == *refused* ]]; }
+
+# Spares the chair its patience when all the machines that it is waiting for are gone.
+watch_for_the_lost() {
+  local news host
+  until has_said "The chair is done"; do
+    sleep 1
+    news=$(tail -n 1 "$out/chair.log")
+    [[ $news == *"Waiting for: "?* ]] || continue
+    [[ ! $(for host in ${news#*Waiting for: }; do { ! is_up "$host" || echo up; } & done) ]] || continue
+    # The chair may have gone on meanwhile, and must not be hurried past the next stage.
+    [[ $(tail -n 1 "$out/chair.log") != *"${news#* }" ]] || { kill -USR1 "$(<"$data/chair.pid")" && sleep 2; }
+  done
+}
+
 chair_the_run() {
   log_processor
   start_assembly
@@ -121,6 +137,7 @@ chair_the_run() {
     within $((limit - SECONDS)) is_listening "$host" || echo "Going on without the gateway on $host"
   done
   : >"$out/events"
+  watch_for_the_lost >/dev/null 2>&1 &
   keep_status_at "has begun" measuring >/dev/null &
   keep_status_at "is over" measured >/dev/null &
   keep_status_at "has ended" ended >/dev/null &

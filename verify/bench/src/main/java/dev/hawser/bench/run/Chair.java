@@ -14,13 +14,14 @@ import dev.hawser.bench.workload.Workload;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ public final class Chair {
     private final Access assemblyAccess;
     private final Audience audience;
     private final Measurements measurements = new Measurements();
-    private final Map<Integer, Seat> present = new HashMap<>();
+    private final Map<Integer, Seat> present = new TreeMap<>();
     private Plan plan;
     private volatile boolean hurried;
 
@@ -89,7 +90,7 @@ public final class Chair {
                         "The run '" + plan.run() + "' has been started before. Choose a new --run.");
             }
             CompletableFuture<?> rollCall = CompletableFuture.runAsync(
-                    () -> awaitMost("machines have come", () -> assembly.roll().size(), settings.machines()),
+                    () -> awaitMost(() -> assembly.roll().size(), settings.machines(), arrived -> "machines have come"),
                     Waits.thread("bench-roll"));
             Workload workload = plan.workload();
             if (!settings.balancing()) {
@@ -101,9 +102,11 @@ public final class Chair {
             rollCall.join();
             seatMembers(assembly, floorOf(hawser));
 
-            List<Integer> late = pass(assembly, Stage.READY);
+            List<Seat> seats = List.copyOf(present.values());
+            seat(Seating.without(pass(assembly, Stage.READY), seats, workload));
+            pass(assembly, Stage.STARTING).forEach(present::remove);
             Timetable timetable = Timetable.startingAfterTheIdleFloor(plan);
-            late.forEach(this::excuse);
+            excuseUnseatedProcesses();
             AtOnce.run(
                     () -> ServerStages.measure(settings.monitors(), timetable, measurements.stages, audience),
                     () -> followLoad(assembly, timetable));
@@ -145,7 +148,7 @@ public final class Chair {
 
     private void seatMembers(Assembly assembly, List<String> floor) {
         assembly.closeRoll();
-        Seating.of(plan.workload(), assembly.roll()).forEach(seat -> present.put(seat.part(), seat));
+        seat(Seating.of(plan.workload(), assembly.roll()));
         plan = plan.inParts(present.size() + 1);
         measurements.note(Figure.MACHINES_EXPECTED, settings.machines());
         measurements.note(Figure.MACHINES_SEATED, present.size());
@@ -155,13 +158,21 @@ public final class Chair {
         assembly.announce(new Agenda(plan, settings.seed(), cluster.shortcuts(), floor, patienceSeconds));
     }
 
-    /** Notes that a part has missed the start. Its processes have written nothing, so every tally can still be checked. */
-    private void excuse(int part) {
-        Seat seat = present.remove(part);
-        if (seat != null) {
-            seat.processes().forEach(process -> measurements.commitsByProcess.put(process, 0L));
-            measurements.note(Figure.PROCESSES_NOT_STARTED, seat.processes().size());
-        }
+    private void seat(List<Seat> seats) {
+        present.clear();
+        seats.forEach(seat -> present.put(seat.part(), seat));
+    }
+
+    /** Notes the processes that have missed the start. They have written nothing, so every tally can still be checked. */
+    private void excuseUnseatedProcesses() {
+        Set<Integer> seated = new HashSet<>();
+        present.values().forEach(seat -> seated.addAll(seat.processes()));
+        IntStream.range(0, plan.workload().processes())
+                .filter(process -> !seated.contains(process))
+                .forEach(process -> {
+                    measurements.commitsByProcess.put(process, 0L);
+                    measurements.note(Figure.PROCESSES_NOT_STARTED, 1);
+                });
     }
 
     private void followLoad(Assembly assembly, Timetable timetable) {
@@ -190,14 +201,12 @@ public final class Chair {
     /** Waits for the members to reach a stage, lets them go on, and returns the parts that have not reached it. */
     private List<Integer> pass(Assembly assembly, Stage stage) {
         awaitMost(
-                "machines are " + stage + " or have failed",
-                () -> {
-                    Set<Integer> heard = new HashSet<>(assembly.signed(stage));
-                    heard.addAll(assembly.failures().keySet());
-                    heard.retainAll(present.keySet());
-                    return heard.size();
-                },
-                present.size());
+                () -> present.size() - awaited(assembly, stage).size(),
+                present.size(),
+                arrived -> "machines are " + stage + " or have failed"
+                        + (isQuorum(arrived, present.size())
+                                ? ". Waiting for: " + String.join(" ", awaited(assembly, stage))
+                                : ""));
         List<Integer> absent = new ArrayList<>(present.keySet());
         absent.removeAll(Set.copyOf(assembly.signed(stage)));
         assembly.pass(stage, absent);
@@ -217,7 +226,18 @@ public final class Chair {
         return absent;
     }
 
-    private void awaitMost(String what, IntSupplier arrivals, int expected) {
+    private List<String> awaited(Assembly assembly, Stage stage) {
+        Map<Integer, Seat> silent = new TreeMap<>(present);
+        assembly.signed(stage).forEach(silent::remove);
+        assembly.failures().keySet().forEach(silent::remove);
+        return silent.values().stream().map(Seat::machine).toList();
+    }
+
+    private static boolean isQuorum(int arrived, int expected) {
+        return arrived >= QUORUM * expected;
+    }
+
+    private void awaitMost(IntSupplier arrivals, int expected, IntFunction<String> news) {
         long arrivalNanos = System.nanoTime();
         long newsNanos = arrivalNanos;
         int arrived = 0;
@@ -229,11 +249,11 @@ public final class Chair {
             arrivalNanos = now > arrived ? nowNanos : arrivalNanos;
             arrived = now;
             if (nowNanos - arrivalNanos
-                    > (arrived >= QUORUM * expected ? settings.patience() : Assembly.LIMIT).toNanos()) {
+                    > (isQuorum(arrived, expected) ? settings.patience() : Assembly.LIMIT).toNanos()) {
                 break;
             }
             if (nowNanos - newsNanos > NEWS_NANOS) {
-                audience.onNews(arrived + " of " + expected + " " + what);
+                audience.onNews(arrived + " of " + expected + " " + news.apply(arrived));
                 newsNanos = nowNanos;
             }
         }

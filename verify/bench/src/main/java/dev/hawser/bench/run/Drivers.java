@@ -26,20 +26,8 @@ final class Drivers implements AutoCloseable {
 
     private final List<DriverProcess> all = new ArrayList<>();
 
-    private Drivers() {}
-
-    /** Starts a driver for each process, with the JVM options that suit it. */
-    static Drivers oneEach(
-            Plan plan, Access access, long seed, List<Integer> processes, IntFunction<List<String>> jvmOptions) {
-        var drivers = new Drivers();
-        int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, processes.size()));
-        for (int process : processes) {
-            var assignment = new Assignment(plan, access, seed, List.of(process), false);
-            drivers.all.add(
-                    new DriverProcess(assignment, Math.min(MAX_THREADS_PER_JVM, threads), jvmOptions.apply(process)));
-        }
-        return drivers;
-    }
+    /** Starts with none. */
+    Drivers() {}
 
     Drivers(Plan plan, Access access, PartSettings settings) {
         Set<Integer> paused = plan.pausedProcesses();
@@ -60,6 +48,19 @@ final class Drivers implements AutoCloseable {
             var assignment = new Assignment(plan, access, settings.seed(), idle, true);
             all.add(new DriverProcess(assignment, threads, settings.jvmOptions()));
         }
+    }
+
+    /** Starts a driver for each process, with the JVM options that suit it, and waits until they have opened their shares. */
+    void openOneEach(
+            Plan plan, Access access, long seed, List<Integer> processes, IntFunction<List<String>> jvmOptions) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int threads = Math.max(1, Math.min(MAX_THREADS_PER_JVM, cores / Math.max(1, processes.size())));
+        int earlier = all.size();
+        for (int process : processes) {
+            var assignment = new Assignment(plan, access, seed, List.of(process), false);
+            all.add(new DriverProcess(assignment, threads, jvmOptions.apply(process)));
+        }
+        AtOnce.map(all.subList(earlier, all.size()), driver -> driver.take(Step.of(Step.Kind.OPEN), String.class));
     }
 
     int count() {

@@ -48,11 +48,11 @@ public final class Member {
     private final Agenda agenda;
     private final Plan plan;
     private final Workload workload;
-    private final Seat seat;
     private final Settings settings;
     private final Audience audience;
     private final Measurements measurements = new Measurements();
     private final CompletableFuture<Timetable> started = new CompletableFuture<>();
+    private Seat seat;
 
     private Member(Assembly assembly, Agenda agenda, Seat seat, Settings settings, Audience audience) {
         this.assembly = assembly;
@@ -73,12 +73,10 @@ public final class Member {
             audience.onNews("Waiting for the chair");
             Agenda agenda = assembly.awaitAgenda();
             List<Seat> seats = Seating.of(agenda.plan().workload(), assembly.roll());
-            Seat seat = seats.stream()
-                    .filter(one -> one.machine().equals(settings.machine()))
-                    .findAny()
-                    .orElseThrow(() -> new RunFailedException("The roll was closed before this machine came."));
+            Seat seat = seatOf(settings.machine(), seats);
             try {
-                new Member(assembly, agenda, seat, settings, audience).run(cluster.withShortcuts(agenda.shortcuts()));
+                new Member(assembly, agenda, seat, settings, audience)
+                        .run(cluster.withShortcuts(agenda.shortcuts()), seats);
             } catch (RuntimeException failure) {
                 assembly.abandon(seat.part(), String.valueOf(failure.getMessage()));
                 throw failure;
@@ -86,19 +84,24 @@ public final class Member {
         }
     }
 
-    private void run(Access access) {
-        audience.onNews("Starting the processes " + seat.processes() + ", as part " + seat.part());
-        try (var drivers = Drivers.oneEach(plan, access, agenda.seed(), seat.processes(), this::optionsFor)) {
-            drivers.take(Step.of(Step.Kind.OPEN));
+    private static Seat seatOf(String machine, List<Seat> seats) {
+        return seats.stream()
+                .filter(seat -> seat.machine().equals(machine))
+                .findAny()
+                .orElseThrow(() -> new RunFailedException("The roll was closed before this machine came."));
+    }
+
+    private void run(Access access, List<Seat> seats) {
+        try (var drivers = new Drivers()) {
+            open(seat.processes(), drivers, access);
+            List<Integer> absent = meet(Stage.READY);
+            int own = seat.processes().size();
+            seat = seatOf(settings.machine(), Seating.without(absent, seats, workload));
+            open(seat.processes().subList(own, seat.processes().size()), drivers, access);
             // Neither is waited for, as a responder may be out of reach or lose its power.
             CompletableFuture<LongUnaryOperator> commonClock = inBackground("bench-clock", this::readCommonClock);
             CompletableFuture<Measurements> floor = inBackground("bench-floor", this::measureFloor);
-            assembly.sign(Stage.READY, seat.part());
-            if (assembly.awaitPassed(Stage.READY)
-                    .map(absent -> absent.contains(seat.part()))
-                    .orElse(true)) {
-                throw new RunFailedException("The run has gone on without this machine.");
-            }
+            meet(Stage.STARTING);
 
             Timetable timetable = Timetable.startingAfterTheIdleFloor(plan);
             started.complete(timetable);
@@ -121,6 +124,21 @@ public final class Member {
         assembly.handIn(seat.part(), result.save(settings.resultFile()));
         assembly.sign(Stage.FINISHED, seat.part());
         audience.onNews("Handed in the result, and kept it in " + settings.resultFile());
+    }
+
+    private void open(List<Integer> processes, Drivers drivers, Access access) {
+        if (!processes.isEmpty()) {
+            audience.onNews("Starting the processes " + processes + ", as part " + seat.part());
+            drivers.openOneEach(plan, access, agenda.seed(), processes, this::optionsFor);
+        }
+    }
+
+    /** Reaches a stage before the load, and returns the parts that have not. */
+    private List<Integer> meet(Stage stage) {
+        assembly.sign(stage, seat.part());
+        return assembly.awaitPassed(stage)
+                .filter(absent -> !absent.contains(seat.part()))
+                .orElseThrow(() -> new RunFailedException("The run has gone on without this machine."));
     }
 
     private List<String> optionsFor(int process) {

@@ -8,11 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Divides a workload's processes among the machines that have answered the roll call. Every machine works out the same. */
 final class Seating {
     /** What one machine runs. Parts count from 1, since the chair is part 0. */
-    record Seat(int part, String machine, List<Integer> processes) {}
+    record Seat(int part, String machine, List<Integer> processes) {
+        private Seat with(int process) {
+            return new Seat(
+                    part,
+                    machine,
+                    Stream.concat(processes.stream(), Stream.of(process)).toList());
+        }
+    }
 
     private Seating() {}
 
@@ -56,5 +64,27 @@ final class Seating {
             seats.add(new Seat(seats.size() + 1, rest.get(i), List.copyOf(run)));
         }
         return seats;
+    }
+
+    /**
+     * Returns the seats once those of some parts have been given up. Their processes go to the machines that have the fewest
+     * consoles and nothing else. A service that only reads is left out, as it would not fit on such a machine.
+     */
+    static List<Seat> without(List<Integer> absentParts, List<Seat> seats, Workload workload) {
+        List<Seat> left = new ArrayList<>(seats);
+        left.removeIf(seat -> absentParts.contains(seat.part()));
+        List<Integer> orphans = seats.stream()
+                .filter(seat -> absentParts.contains(seat.part()))
+                .flatMap(seat -> seat.processes().stream())
+                .filter(process -> !workload.writableSharesOf(process).isEmpty())
+                .sorted(Comparator.comparing(workload::isConsole))
+                .toList();
+        for (int orphan : orphans) {
+            left.stream()
+                    .filter(seat -> seat.processes().stream().allMatch(workload::isConsole))
+                    .min(Comparator.comparingInt(seat -> seat.processes().size()))
+                    .ifPresent(host -> left.set(left.indexOf(host), host.with(orphan)));
+        }
+        return left;
     }
 }

@@ -65,6 +65,22 @@ class SeatingTest {
     }
 
     @Test
+    void theProcessesOfMachinesThatFailWhileStartingGoToThoseWithRoom() {
+        List<Seat> first = Seating.of(port, smallMachines(973));
+        List<Integer> absent = List.of(10, 100, 500, 501, 973);
+
+        List<Seat> seats = Seating.without(absent, first, port);
+
+        assertThat(seats).extracting(Seat::part).doesNotContainAnyElementsOf(absent);
+        assertThat(seats.stream().flatMap(seat -> seat.processes().stream()).sorted())
+                .isEqualTo(IntStream.range(0, 3_150).boxed().toList());
+        assertThat(seats)
+                .allSatisfy(seat -> assertThat(seat.processes())
+                        .hasSizeLessThanOrEqualTo(4)
+                        .startsWith(first.get(seat.part() - 1).processes().toArray(Integer[]::new)));
+    }
+
+    @Test
     void tooFewMachinesAreExplained() {
         assertThatThrownBy(() -> Seating.of(port, smallMachines(150))).hasMessageContaining("Only 150 machines");
     }
