@@ -51,6 +51,17 @@ None gave a wrong answer. All cost progress.
     another turn, which brings a frame. With the mend, both seeds take another course from early on, so we also switched it on only just before the failure: both then passed. `ContentionTest` pins it.
 11. **A lane went on backing off after a broken path was bypassed** (seed 9,478). It repeated a part 1.1 s after later commits had got through, by when the seed's short retention had expired the id. `CommitsTest` pins it.
 
+Before 0.3.0 we ran 97,500 further seeds while the code was still changing, and nine failed. Two were the acts' own mistakes (below). The other seven were these:
+
+| Seeds | What was wrong | Pinned by |
+|---|---|---|
+| 103,968 and 109,348 | A hub and a move's target backed off for seconds after an outage had ended ([moving-shares](moving-shares.md#waits-that-outlived-an-outage)). | `MovingShareTest` |
+| 123,971 | The group that votes last pulled all clocks forward ([closed-times](closed-times.md)). | `CommutingAcrossSharesTest` |
+| 201,431 | A view without shares went to a time that no group had logged ([lost-group](lost-group.md)). | `JoiningTest` |
+| 150,429 | A torn write looked like damage ([write-ahead-log](write-ahead-log.md)). | `ForgeryTest` |
+| 167,360 | The fetch of a checkpoint added each timer's lateness to its pace, so on a coarse clock it took one piece a tick. | `CheckpointingTest` |
+| 177,066 | A move by load began after the operator had been told that balancing was off. | `MoveShareTest` |
+
 One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 
 ## Where the simulation was wrong
@@ -61,6 +72,8 @@ One thing seen and left: coarse clocks that tick out of step pull each other for
 - **Read-only commits in the model** had to match a state as late as the latest confirmed commit to the same collection. But commits on different keys may share a
   time, or be timed against real time, so that state can hold a write that began later. Each commit confirmed earlier is now tried by itself.
 - **The bound on cluster time** did not allow for coarse clocks, when those were added. It is unchanged for fine ones.
+- **A footrace** filled a session's drawn limit of four commits and then demanded a fifth (seed 174,802). It now lets its busy commits end first.
+- **The recovery** demanded a commit 21 ms after a group's silence had ended, on a share that had just arrived in that group (seed 175,141). While shares move, one such refusal within 120 ms is now allowed.
 - Mistakes of set-up: a lane's limit below what a storm has in flight; cutting off the only replica and expecting another gateway to help; growing to fewer
   groups; a "final" state that later commits followed; judging reads after a commit whose outcome had expired.
 
