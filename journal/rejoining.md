@@ -38,6 +38,10 @@ absentee's, and the one replica with all commits stopped. Now the leader reports
 We considered counting empty disks as damaged ones, which would also have stopped this. But that covers no case in which just half of four voters are empty, and it would have ended the stand-in that starts a group without force.
 A floor from a history that an operator has given up would stop every later cold start, so a replica that votes lowers its floor to its own log.
 
+**Empty disks count as damaged ones after all.** A [second reader](review.md#a-second-reading-of-the-directorys-floor) reproduced both cases that the floor had left: two empty disks that hear the directory only from the absentee, and two in a move that has not settled.
+So a replica that has never seen a term, in a group that has had a leader, is now incomplete until it has caught up. One stand-in among three still needs no force, but a majority of them does. A healthy group is not held up, as a newcomer is promoted only once it is complete.
+The first version took every empty *log* for a lost one, and 14 of 9,000 storms then never elected: a founder that has voted may have no entry yet. The floor stays, for one empty disk beside an old copy. Two old copies [can still do it](../docs/replication.md#old-copies-of-former-voters), as nothing that they hold knows of the move.
+
 The price: three replicas with one down cannot take a restart of another, and the argument above is not a proof.
 
 **A model later found a hole in it** ([models](models.md#what-they-found)). A vote says that its voter has left all earlier terms, but not that it has stayed out of later ones since.

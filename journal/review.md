@@ -175,7 +175,7 @@ outcomes of both clients. It found one way to lose commits.
   2 lost its disk, then 1 came back to all the voters that it knew of, and won unanimously. Only one voter had lost data, and yet the group went on from 1's log, and 4 stopped. The directory now keeps the floor ([rejoining](rejoining.md)).
   `DirectoryTest` tells that story on whole servers, and `MovingTest` on replicas. The storm cannot reach it, as it counts a wiped server among the forgetful until that votes again, which one that has left never does.
 
-One case remains. An empty replica takes the floor from the first directory that it hears of, and the floor rises only when a move has ended. So two empty disks can still do this if both hear only from the absentee, or both were holders in the same unfinished move.
+One case remained, until [a second reading](#a-second-reading-of-the-directorys-floor). An empty replica takes the floor from the first directory that it hears of, and the floor rises only when a move has ended. So two empty disks could still do this if both heard only from the absentee, or both were holders in the same unfinished move.
 
 The other suspicions were settled by reading, except where a run is named.
 
@@ -211,3 +211,11 @@ premise that a disk writes a cell whole or not at all.
 | Torture's `isWhole` passes over an overload | The old one was wrong, as a busy machine makes a true overload. A clean status is now demanded once the load has ended. But torture no longer notices an overload that a fault leaves behind for as long as the load lasts. The audit and `HotKeyBacklogTest` still do. |
 | `Footrace` lets its busy commits end before it demands another | As strict. The race is over by then, and the old one could exceed a limit that it had drawn itself. |
 | `Recovery` excuses one refusal as unavailable, within 120 ms of the healing and only while shares are moving | Looser by just that. The old one could demand a commit before the gateway had heard from the share's new group, which nothing promises. A second call must then commit, and all else is demanded as before. |
+
+## A second reading of the directory's floor
+
+- **The floor is sound.** It is a committed position, so the most complete log always reaches it. A new group and a restored cluster start with none, and a disk that has entries does not take it, so a restart of all servers is as before.
+  One flaw costs only time: after force has given commits up, the directory's floor may stay too high until the next move, and an empty stand-in then needs force as well.
+- **The harness is as strict.** Its default floor says only that the group has committed, as the flag did, so no older story or storm leans on the new rule. Nor do the storms test it.
+- **Both cases that it left broke promises 1 and 8,** with two of the three voters' disks intact. On whole servers the absentee came to lead, and the status later named no problem. They are [mended](rejoining.md), and have stories in `DirectoryTest` and `MovingTest`.
+  Nobody else has read that fix. The same loss with old copies in place of empty disks was reproduced too, and is a [known limit](../docs/replication.md#old-copies-of-former-voters).

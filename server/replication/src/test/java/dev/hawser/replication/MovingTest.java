@@ -96,6 +96,54 @@ class MovingTest {
     }
 
     @Test
+    void newDisksCannotReviveTheGroupBeforeItsMoveHasSettled() {
+        setFloorAtTheLeader();
+        replaceThirdWhileFirstIsAway();
+
+        cluster.node(4).crash();
+        cluster.node(2).restartWith(new MemoryDisk());
+        cluster.node(3).restartWith(new MemoryDisk());
+        cluster.network().heal();
+        cluster.runMillis(5_000);
+        assertThat(cluster.node(1).status().leader()).isZero();
+        assertThat(cluster.node(3).status().incomplete())
+                .as("reported as damaged")
+                .isFalse();
+
+        cluster.node(4).start();
+        cluster.commit(1);
+    }
+
+    @Test
+    void theFloorKeepsOneNewDiskFromRevivingTheGroupWithAnOldOne() {
+        MemoryDisk old = cluster.node(2).disk().copy();
+        replaceThirdWhileFirstIsAway();
+        setFloorAtTheLeader();
+
+        cluster.node(4).crash();
+        cluster.node(2).restartWith(old);
+        cluster.node(3).restartWith(new MemoryDisk());
+        cluster.network().heal();
+        cluster.runMillis(5_000);
+        assertThat(cluster.node(1).status().leader()).isZero();
+
+        cluster.node(4).start();
+        cluster.commit(1);
+    }
+
+    private void replaceThirdWhileFirstIsAway() {
+        cluster.network().isolate(1);
+        cluster.await("a new leader", () -> cluster.node(2).ledger().isLeading());
+        cluster.moveTo(0, List.of(1, 2, 4));
+        cluster.commit(5);
+    }
+
+    private void setFloorAtTheLeader() {
+        ReplicaStatus settled = cluster.awaitLeader().status();
+        cluster.setFloor(new Position(settled.term(), settled.appliedIndex()));
+    }
+
+    @Test
     void aSoleFounderThatIsHalfwayThroughTheHistoryDoesNotTakeItselfForTheWholeGroup() {
         var grown = new Cluster(1, 3, 1, 1, ReplicationSettings.tiny()).start();
         grown.commit(0, 15, 400);

@@ -160,7 +160,7 @@ final class SurveyedGroup {
         String force = "'hawser force-rejoin --group %d'".formatted(entry.number());
         if (missing.isEmpty()) {
             return "All its replicas are up, and recover by themselves once they hear each other. If that does not happen"
-                    + " because all have lost their data, " + force + " starts the group without it";
+                    + " because most have lost their data, " + force + " starts the group without it";
         } else if (isMajorityRunning()) {
             return "Replicas that have restarted may not vote until they have heard from all the others: start servers "
                     + missing + ". If those are gone for good, " + force

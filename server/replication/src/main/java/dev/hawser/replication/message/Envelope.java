@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param incarnation a random number that the replica drew when it started
  * @param rejoining whether the replica may have forgotten what it promised before it started
- * @param incomplete whether it knows that it has, because it dropped damaged data
+ * @param incomplete whether it knows that it has, because it dropped damaged data or started with an empty disk
  */
 public record Envelope(int term, long incarnation, boolean rejoining, boolean incomplete, Message message) {
     private static final int MAX_TERM = 1 << 30;

@@ -18,8 +18,8 @@ import java.util.TreeSet;
  * stood, as a rule in the poll. Then all the other votes were cast after that replica started. An older one could come
  * from a voter that has since stood in a later term, and got a vote there that the replica has forgotten.
  *
- * <p>Even the most complete log may lack a confirmed entry if a majority of the voters has dropped damaged data, as they
- * may be the very ones that held it. Then nobody wins until an operator accepts the loss.
+ * <p>Even the most complete log may lack a confirmed entry if a majority of the voters has dropped damaged data or
+ * started with an empty disk, as they may be the very ones that held it. Then nobody wins until an operator accepts the loss.
  */
 final class Ballots {
     private final long round;
@@ -76,7 +76,7 @@ final class Ballots {
         return candidateIsRejoining || envelope.rejoining() ? Map.of() : Map.of(voter, vote);
     }
 
-    /** Returns the voters that have dropped data, if they are enough to have lost a commit, and otherwise nobody. */
+    /** Returns the voters that are incomplete, if they are enough to have lost a commit, and otherwise nobody. */
     Set<Integer> incompleteMajority() {
         return incomplete.size() >= members.majority() ? incomplete : Set.of();
     }

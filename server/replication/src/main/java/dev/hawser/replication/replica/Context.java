@@ -25,6 +25,7 @@ final class Context {
 
     private boolean rejoining = true;
     private boolean completing;
+    private boolean startedEmpty;
     private long listenedMicros;
     private long lastTickMicros;
     private Runnable settle = () -> {};
@@ -45,6 +46,17 @@ final class Context {
     /** Tells whether the replica may have forgotten votes and entries, as any that has just started may. */
     boolean isRejoining() {
         return rejoining;
+    }
+
+    /** Notes durably that this replica lacks whatever an earlier disk held, and then runs the step. */
+    void startEmpty(Runnable step) {
+        startedEmpty = true;
+        log.markIncomplete(() -> post(step));
+    }
+
+    /** Tells whether an operator should hear that this replica is incomplete. Every newcomer starts empty. */
+    boolean hasDroppedData() {
+        return log.isIncomplete() && !startedEmpty;
     }
 
     /** Lets the replica vote, now that it holds all that it may have lost. */

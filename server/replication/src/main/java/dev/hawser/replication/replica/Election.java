@@ -223,8 +223,9 @@ final class Election {
         if (!round.incompleteMajority().isEmpty() && !hasReportedLoss) {
             hasReportedLoss = true;
             LOG.error(
-                    "Group {} stays stopped, because servers {} have dropped damaged data, and so confirmed commits may"
-                            + " be lost. See 'When most replicas are damaged' in docs/operations.md.",
+                    "Group {} stays stopped, because servers {} have dropped damaged data or have empty disks, and so"
+                            + " confirmed commits may be lost. Start every server that is down, and see 'When most"
+                            + " replicas are damaged' in docs/operations.md.",
                     context.group,
                     round.incompleteMajority());
         }

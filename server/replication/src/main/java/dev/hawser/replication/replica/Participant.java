@@ -266,7 +266,7 @@ final class Participant implements Raft.Sender {
                 members.voters(),
                 members.learners(),
                 waitingFor,
-                context.log.isIncomplete());
+                context.hasDroppedData());
     }
 
     private void sendCommitNotices() {

@@ -73,11 +73,15 @@ final class RaftReplica implements Replica {
         context.afterEachStep(this::settle);
         context.mesh.open(Mailbox.Kind.RAFT, context.group, context.loop, this::receive);
         ticks = context.loop.every(context.settings.tickMicros(), () -> context.step(this::tick));
-        if (stored.checkpointIndex() == 0) {
+        if (stored.checkpointIndex() > 0) {
+            context.post(() -> restore(stored.checkpointIndex(), entries));
+        } else if (entries.isEmpty() && stored.state().term() == 0 && floor.index() > 0) {
+            // Every voter has seen a term, so this disk is a newcomer's, or has replaced one that held commits.
+            // The floor is not enough, as it may be from an old directory or from before an unsettled move.
+            context.startEmpty(() -> resume(founding(), entries));
+        } else {
             context.post(() -> resume(founding(), entries));
-            return;
         }
-        context.post(() -> restore(stored.checkpointIndex(), entries));
     }
 
     private StoredCheckpoint founding() {
@@ -264,7 +268,7 @@ final class RaftReplica implements Replica {
                 founders.voters(),
                 List.of(),
                 List.of(),
-                context.log.isIncomplete());
+                context.hasDroppedData());
     }
 
     @Override

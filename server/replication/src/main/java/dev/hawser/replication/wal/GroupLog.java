@@ -90,8 +90,8 @@ public final class GroupLog {
     }
 
     /**
-     * Tells whether this replica has dropped damaged data that it may have acknowledged, in this run or an earlier one,
-     * and has not fetched it again.
+     * Tells whether this replica has dropped damaged data or started with an empty disk, in this run or an earlier one,
+     * and has not caught up since.
      */
     public boolean isIncomplete() {
         return wal.isIncomplete(group);

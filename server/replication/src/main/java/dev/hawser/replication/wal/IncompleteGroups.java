@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The groups of which this server has dropped damaged data that may have been confirmed, and has yet to fetch it again.
+ * The groups of which this server may have lost confirmed data, to damage or with a disk, and has yet to fetch it again.
  * Each is noted by an empty file, and not in the log, because the note must be durable before a damaged log is cut
  * short. Any thread may ask; changes are made by recovery, and then on the log's loop.
  */

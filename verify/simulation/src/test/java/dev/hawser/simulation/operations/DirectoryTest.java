@@ -183,6 +183,48 @@ class DirectoryTest {
     }
 
     @Test
+    void emptyDisksThatHearOnlyFromTheAbsenteeDoNotHelpItEither() {
+        var site = Site.running(3, 1, "", "", "");
+        site.crash(1);
+        site.add(4, "");
+        site.runFor(10);
+        site.admin("drain", Order.forServer(3));
+        site.awaitStatus(status -> site.groupsOn(3).isEmpty());
+        site.create(2, "yard");
+
+        // Of the voters 1, 2 and 4, only server 2 loses its disk. The only directory around is from before the move.
+        site.crash(2, 3, 4);
+        site.wipe(2);
+        site.wipe(3);
+        List.of(1, 2, 3).forEach(site::start);
+        site.runFor(10);
+        assertThat(List.of(1, 2, 3)).allMatch(server -> site.groupsLedBy(server) == 0, "leads no group");
+
+        site.start(4);
+        assertThat(site.settle().problems()).isEmpty();
+        assertThat(site.list(3)).containsExactly("yard");
+    }
+
+    @Test
+    void aMajorityOfEmptyDisksStartsAGroupOnlyByForce() {
+        var site = Site.ofThree();
+        site.create(1, "yard");
+        site.runFor(1);
+        site.crash(1, 2, 3);
+        site.wipe(1);
+        site.wipe(2);
+        List.of(1, 2, 3).forEach(site::start);
+        site.runFor(10);
+        assertThat(site.status().groups()).extracting(GroupStatus::leader).containsOnly(0);
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("force-rejoin --group 4"));
+
+        site.admin("force-rejoin", Order.forGroup(null));
+
+        assertThat(site.settle().problems()).isEmpty();
+        assertThat(site.list(1)).containsExactly("yard");
+    }
+
+    @Test
     void aForcedDirectoryGoesOnFromTheNewestCopyAndReusesNoShareId() {
         var site = Site.running(1, 3, "", "", "");
         site.create(2, "yard", "berth");
