@@ -102,4 +102,5 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [moving-shares](moving-shares.md) | How does a share change its group under load, and why does an attempt name its groups? |
 | [busy-replicas](busy-replicas.md) | Why did a large commit cost a leader its place on busy cores, and how is a busy replica told from a dead one? |
 | [balancing](balancing.md) | How are shares, leaders and replicas spread by their load, without ever going round in circles? |
+| [growth](growth.md) | What work grows with the whole cluster, and what became of the runs at four times the port? |
 | [store-cost](store-cost.md) | Where does a store spend its time and memory on a commit, and how much of that could be saved? |
