@@ -62,6 +62,10 @@ Before 0.3.0 we ran 97,500 further seeds while the code was still changing, and 
 | 167,360 | The fetch of a checkpoint added each timer's lateness to its pace, so on a coarse clock it took one piece a tick. | `CheckpointingTest` |
 | 177,066 | A move by load began after the operator had been told that balancing was off. | `MoveShareTest` |
 
+**Not mended: seed 330,754 on `e75300c6`.** A request from a gateway's earlier run, delayed by the turmoil, reached the leader during the storm that followed and changed that gateway's feed. The hub noticed and copied its shares again,
+but the frame for a waiting turn then left only on the next beat, 60 ms later. Meanwhile 23 commits passed the turn, where 18 are allowed. Waking the sessions when a share has been copied again should cure it.
+That costs a pass over all sessions for each share, which must first be measured after a restart of a large cluster.
+
 One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 
 ## Where the simulation was wrong
