@@ -7,7 +7,7 @@ break at that size, or when machines go missing. [benchmarks.md](../docs/benchma
 
 | In a run of parts | Why not with a thousand | In a crowd |
 |---|---|---|
-| Every part has a fixed number, and all wait for all | In an earlier run 11 of 200 machines could not be given the program. While we rehearsed, 4 of 90 machines vanished in one second | A roll call, and a chair that goes on without the missing |
+| Every part has a fixed number, and all wait for all | In an earlier run 11 of 200 machines could not be given the program. While we rehearsed, 4 of 90 machines vanished in one second | A roll call, and a chair that gives the processes of the missing to others |
 | Parts meet on the measured cluster | A thousand more sessions count as load when gateways divide the processes, and the faults would strike the meeting | A server of its own |
 | One sum of all tallies | A single lost machine leaves it unknown, and with it whether any confirmed commit is missing | A sum for each share. A lost machine of consoles costs 5 to 7 of the 400, and a service 17 |
 | Every part measures the floor | Each would probe once in 20 s, over a path gone cold | Twenty do |
@@ -37,30 +37,36 @@ In the run with the machine at 0.98, the header's p99 was 5 s, against 0.2 s in 
 An idle JVM with Shenandoah woke 212 times a second, and 20 times with the last line below.
 
     -XX:+UseShenandoahGC -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch
-    -Xms320m -Xmx320m -XX:TieredStopAtLevel=1      for a console
-    -Xms1536m -Xmx1536m                            for a service
+    -Xms256m -Xmx256m -XX:TieredStopAtLevel=1      for a console
+    -Xms1g -Xmx1g                                  for a service
     -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=100 -XX:ShenandoahControlIntervalMax=200 -XX:-ShenandoahPacing -XX:-UsePerfData
 
 ## The rehearsals
 
 Each had three stores and two gateways of two cores, TLS, 60 s of warm-up and 100 calm seconds. Then came real losses of power, a partition and a pause. The servers were about two thirds busy, and half of all consoles were hot.
 
-| | 1 | 2 |
-|---|---|---|
-| Scale; processes; members | 0.04; 127; 38 | 0.045; 143; 37 of 38, and one destroyed under load |
-| Calm visible p99: worst ordinary class; header | 114 ms; 209 ms | 176 ms; 5,046 ms |
-| Floor's queued p99; idle | 59 ms; 21 ms | 65 ms; 39 ms |
-| *Seconds until ordinary calls were normal, after* | | |
-| the hot leader lost power | 1.4 | 6.3 |
-| a partition healed | 3.4 | 2.9 |
-| consoles resumed | 1.9 | 0 |
-| the hot share moved | 5.8 | 0 |
-| a store was emptied | 1.3 | 1.1 |
-| all stores lost power: until every group had a leader, and from then | 14 and 17.4 | 11 and 6.3 |
-| Unknown outcomes, all resolved | 939 | 242 |
-| Violations | 0 | 0, with 7 shares' tallies unchecked |
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| Scale; processes | 0.04; 127 | 0.045; 143 | 0.035; 111 |
+| Members | 38 | 37 of 38, and one destroyed under load | 35, and two destroyed while they opened their shares |
+| Calm visible p99: worst ordinary class; header | 114 ms; 209 ms | 176 ms; 5,046 ms | 125 ms; 194 ms |
+| Floor's queued p99; idle | 59 ms; 21 ms | 65 ms; 39 ms | 211 ms; 55 ms |
+| *Seconds until ordinary calls were normal, after* | | | |
+| the hot leader lost power | 1.4 | 6.3 | 3.1 |
+| a partition healed | 3.4 | 2.9 | 6.3 |
+| consoles resumed | 1.9 | 0 | 1.9 |
+| the hot share moved | 5.8 | 0 | 0 |
+| a store was emptied | 1.3 | 1.1 | 1.4 |
+| all stores lost power: until every group had a leader, and from then | 14 and 17.4 | 11 and 6.3 | 17 and 13.9 |
+| Unknown outcomes, all resolved | 939 | 242 | 890 |
+| Violations | 0 | 0, with 7 shares' tallies unchecked | 0 |
 
-Ordinary calls failed only in the partition and around the loss of all stores. Two things in the product showed:
+The third had the final JVM options, and its members' machines were 0.13 to 0.51 busy. The one at 0.51 had taken over a service beside its three consoles. We added that takeover after the second, when more machines had vanished
+from other runs, apparently while they claimed their heaps.
 
-- A store whose JVM was still cold was taken for slow three times, and barred from leading for ten minutes: in a warm-up, after it came back empty, and after all had restarted.
-- When a restarted store took its leads back, the p99 of that second was about 1 s, which is more than losing it had cost.
+Ordinary calls failed only in the partition and around the loss of all stores. These small stores are slow while their JVMs are cold, and that showed in three ways:
+
+- A cold store was taken for slow four times. In the first two rehearsals that barred it from leading for ten minutes. Now the bar goes by its uptime, and in the third it was under a minute.
+- Handing the lead back to a restarted store can cost more than losing it did. The ordinary p99 was near 1 s for up to three seconds. In the third, 13 s after a store was emptied, the p99 of all calls rose to between 0.4 and 4.1 s for eleven seconds.
+  The table's 1.4 s does not show that, because service counts as normal after three good seconds. So read an event's worst p99 too.
+- After all stores had lost power, service was never normal within 5 s of the last leader. In the third, calls were refused for another 7 s.

@@ -252,7 +252,7 @@ public final class Chair {
                     > (isQuorum(arrived, expected) ? settings.patience() : Assembly.LIMIT).toNanos()) {
                 break;
             }
-            if (nowNanos - newsNanos > NEWS_NANOS) {
+            if (arrived < expected && nowNanos - newsNanos > NEWS_NANOS) {
                 audience.onNews(arrived + " of " + expected + " " + news.apply(arrived));
                 newsNanos = nowNanos;
             }
