@@ -219,3 +219,5 @@ premise that a disk writes a cell whole or not at all.
 - **The harness is as strict.** Its default floor says only that the group has committed, as the flag did, so no older story or storm leans on the new rule. Nor do the storms test it.
 - **Both cases that it left broke promises 1 and 8,** with two of the three voters' disks intact. On whole servers the absentee came to lead, and the status later named no problem. They are [mended](rejoining.md), and have stories in `DirectoryTest` and `MovingTest`.
   Nobody else has read that fix. The same loss with old copies in place of empty disks was reproduced too, and is a [known limit](../docs/replication.md#old-copies-of-former-voters).
+- **Dropping the copies of closed shares when memory is short** takes the old path, only sooner, and still only for a copy that nobody holds. Nothing was found.
+- **After the fix** 36,000 storms and the simulation's first 300 seeds passed. A longer run was cut short, and one of its seeds failed: see [simulation](simulation.md), seed 400,862.

@@ -66,6 +66,9 @@ Before 0.3.0 we ran 97,500 further seeds while the code was still changing, and 
 but the frame for a waiting turn then left only on the next beat, 60 ms later. Meanwhile 23 commits passed the turn, where 18 are allowed. Waking the sessions when a share has been copied again should cure it.
 That costs a pass over all sessions for each share, which must first be measured after a restart of a large cluster.
 
+**Not mended either: seed 400,862 on `52de312f`.** A group's lead changed hands during the storm. A process was granted its turn, but ran its body only with the next frame, 68 ms later. 19 commits passed it, where 18 are allowed.
+It looks like the same wait for a beat, but the cause was not traced. The seed passes on the commit before, where its empty disk starts differently and so the run is another.
+
 One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 
 ## Where the simulation was wrong
