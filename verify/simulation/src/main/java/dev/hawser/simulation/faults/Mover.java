@@ -44,7 +44,20 @@ public final class Mover {
             cluster.await(order(share, groupOf.applyAsInt(share)), Stage.RECOVERY_MICROS, share + " is ordered back");
         }
         awaitMoves();
+        // The console may have changed to a gateway that had not yet heard of the last orders, and so reported no
+        // moves.
+        for (String share : shares) {
+            cluster.await(
+                    () -> restsIn(share, groupOf.applyAsInt(share)), Stage.RECOVERY_MICROS, () -> share + " is back");
+        }
         console.hawser().close();
+    }
+
+    private boolean restsIn(String name, int group) {
+        return cluster.gateways().stream()
+                .filter(gateway -> gateway.isReady())
+                .map(gateway -> gateway.catalog().share(name))
+                .anyMatch(share -> share != null && share.group() == group && !share.isMoving());
     }
 
     private void orderAnyMove() {
