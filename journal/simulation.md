@@ -69,6 +69,13 @@ That costs a pass over all sessions for each share, which must first be measured
 **Not mended either: seed 400,862 on `52de312f`.** A group's lead changed hands during the storm. A process was granted its turn, but ran its body only with the next frame, 68 ms later. 19 commits passed it, where 18 are allowed.
 It looks like the same wait for a beat, but the cause was not traced. The seed passes on the commit before, where its empty disk starts differently and so the run is another.
 
+**The last runs.** Seeds 300,000 to 319,999 all passed on `e75300c6`. Of seeds 340,000 to 359,999 on `fa97ace2` two failed, and one more did in a further thousand. None gave a wrong answer.
+
+- Seed 342,676 was the mover's mistake, and is mended. It took a status from a gateway that had not yet heard of its last orders, and so the next act began while shares were still moving.
+- **Not mended: seed 346,189.** Twenty attempts for a silent group filled a lane whose drawn limit was twenty. The lane was backing off, by up to 2 s, and so still refused a new process 0.85 s after the group was back.
+- **Not mended: seed 360,557.** The client sent an operator's `move` to two gateways in turn, and the second refused it. The share began to move there 0.3 s later all the same, it seems by the first gateway's copy.
+  Admin commands carry no id, so a repeat can take effect after its answer.
+
 One thing seen and left: coarse clocks that tick out of step pull each other forward, so cluster time runs fast. No promise rests on its rate. Deletes are forgotten, and attempts parked, sooner.
 
 ## Where the simulation was wrong
