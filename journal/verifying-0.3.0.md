@@ -42,8 +42,13 @@ Half the clients of these audits used TypeScript, and all had `--moves`. They ra
 | Run | Shape | Result |
 |---|---|---|
 | audit 710 | 5 servers, rush, lost groups | 18 breaches, all of them the judge's errors above |
-| audits 721 to 724 | as the final four, for 150 s each | every row kept |
+| audits 721 to 724 | the faults of the final four, for 150 s each | every row kept |
 | audit 731 | 5 servers, rush, lost groups, rolling restarts | 2 calls refused, the third finding |
 | audit 732 | 7 servers, 5 replicas, rush, lost groups | The first try was void, as frozen processes were ended from outside. The second kept every row |
 | torture 733 | 6 servers, 3 zones, changes | no anomaly, but "not whole" as above. No violation with the new rule |
 | audit 741 | 5 servers, rush, 200 s of faults drawn from all kinds | every row kept |
+| audit 751 | as 731, after its mend | every row kept |
+| audit 752 | 6 servers, 5 replicas, 3 zones, TLS, rush, faults drawn from all kinds | **1 of 6,459 calls between faults ran out of time** on the hot object. Every other row was kept |
+
+Run 752 was too much for six cores. At that time even a commit that could not conflict took 0.4 to 0.6 s, against 0.06 s a minute later, and the hot object was written one to four times a second. So a round of its queue outlasted the deadline,
+which the design names as a limit. We changed nothing, and did not repeat the run.
