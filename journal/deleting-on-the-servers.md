@@ -66,3 +66,20 @@ To repeat:
     verify/bench/scripts/delayed.sh 1.5 ./hawser bench peak --scale 0.25 --jvms 2 --warmup 22s --duration 18s
     taskset -c 16-31 ./hawser bench moves --writers 1 --warmup 8s --duration 5s
     taskset -c 16-31 ./hawser bench moves --writers 2048 --duration 8s
+
+## After the redesign
+
+We compared `7902ffb1`, which has nearly all of 0.3.0, with 0.2.0 in three alternated pairs on one machine of 32 cores. Each cell has the runs in order, with the median in bold. None had a violation.
+
+| | 0.2.0 | `7902ffb1` |
+|---|---|---|
+| Round trip of 1.5 ms: `storm`'s handoff, ms | 4.87; 4.58; **4.76** | 4.95; **5.00**; 5.07 |
+| The same, `peak --scale 0.25`: the worst ordinary p99, ms | 120; **84.5**; 62.2 | 65.0; **71.7**; 120 |
+| Its header's p99, ms | never; **never**; 2,785 | 274; **315**; 2,007 |
+| Core-seconds for which those runs waited for the host | 371; **184**; 104 | 18; **96**; 133 |
+| No delay: `moves`, commits a second | 111,287; 116,063; **114,867** | 86,457; 83,653; **85,013** |
+| One writer, p50 to confirmation, ms | 0.66; **0.68**; 0.75 | 1.45; **1.50**; 1.67 |
+
+By the medians, both the handoff and the ordinary p99 are within 10% of 0.2.0's or better. But the host was busy during `peak`, and took more from the old code. In the two runs that waited about equally, the new ordinary p99 is 15% higher.
+
+`moves` has lost 26%, of which the deletions explain 9. We have not looked for the rest. The client's records of what it has read, which keep unknown fields with their object, are one suspect.
