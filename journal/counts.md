@@ -8,28 +8,28 @@
 
     journal/counts.py 1817023 HEAD
 
-| | `1817023d` | `97494880` |
+| | `1817023d` | `c011fb1b` |
 |---|---|---|
-| Tunables: numbers in the parts' records | 25 | 62 |
-| Named numeric constants | 564 | 460 |
+| Tunables: numbers in the parts' records | 25 | 63 |
+| Named numeric constants | 564 | 461 |
 | ... that are fixed times | 182 | 53 |
 | ... that count ticks or election timeouts | 22 | 48 |
 | Named numeric constants in TypeScript | 55 | 66 |
 | Invariants | 29 | 48 |
 | Terms in the glossary | 0 | 44 |
 | Class names that are used twice or more | 21 | 17 |
-| Files of the Java library and the server | 525 | 570 |
-| ... their lines | 46,324 | 57,821 |
-| ... without comments, imports and blank lines | 31,409 | 39,236 |
-| ... lines in the packages named `safety` | 0 | 2,031 |
-| ... lines of the gateway | 6,599 | 8,384 |
-| ... lines of the store | 5,848 | 7,567 |
-| ... lines of replication | 5,488 | 6,250 |
-| ... lines of the client's API, mapping and collections | 4,151 | 6,074 |
-| ... lines of the client's transactions | 3,309 | 3,547 |
+| Files of the Java library and the server | 525 | 572 |
+| ... their lines | 46,324 | 58,673 |
+| ... without comments, imports and blank lines | 31,409 | 39,820 |
+| ... lines in the packages named `safety` | 0 | 2,112 |
+| ... lines of the gateway | 6,599 | 8,513 |
+| ... lines of the store | 5,848 | 7,793 |
+| ... lines of replication | 5,488 | 6,282 |
+| ... lines of the client's API, mapping and collections | 4,151 | 6,069 |
+| ... lines of the client's transactions | 3,309 | 3,554 |
 | ... lines of the median file | 70 | 78 |
-| ... lines of the longest file | 342 | 501 |
-| Lines of the TypeScript client | 4,418 | 7,403 |
+| ... lines of the longest file | 342 | 502 |
+| Lines of the TypeScript client | 4,418 | 7,458 |
 | Lines of the command, launcher, test kit and integrations | 3,550 | 4,592 |
 
 "The Java library and the server" are `core`, `client/java` and `server` without the launcher. Tests and tools are in no row. For 0.2.0 the script comes close to an earlier count by a reviewer: 562 constants, 29 invariants and 525 classes.

@@ -36,7 +36,7 @@ This replaced races, rouse, the porter, prefetch and the fixed 13 ms of `Stamps`
 ## Measured
 
 All runs had TLS and were short, with 25 to 125 s measured. Full `peak` had 6 stores and 20 gateways. The machines were virtual, and their hosts withheld from nothing to half of a store's processor, so two rows can be compared
-only together with their floors. [The page of figures](../docs/performance.md) has the long runs of the final code. Times are in ms.
+only together with their floors. [The page of figures](../docs/performance.md) has the long runs of the final code, which took 15 to 19 ms beside floors of 9 to 10. Times are in ms.
 
 | Step | Handoff | Floor | The header: commits a second, and visible p99 | `status`, visible p99 |
 |---|---|---|---|---|
@@ -48,7 +48,7 @@ only together with their floors. [The page of figures](../docs/performance.md) h
 | Later code on such hosts, 6 groups | 40 | 5.8 | 25, never | 449 |
 | With the changes under *When the machines are slow*, and 12 groups | 16.6; 12.8 | 7.4; 6.5 | 60 and 78, never | 210; 116 |
 
-With `slow-server` at a quarter of the scale, the header went from 52 commits a second to 98.
+With `slow-server` at a quarter of the scale, the header went from 52 commits a second to 98. At full size on busy hosts, where it was behind anyway, the fault still took it from about 60 to 38. The lag was probably at its limit by then.
 
 ### What lost
 

@@ -24,6 +24,7 @@ The stores are killed, and started 3 s later. *Leaders* is when `status` first s
 | 2. `53fb8679` | 6.3, 54 | 0.9, 0.7, 1.5 | 10.3 s | 13.8 s | about 3 s | 23.7 s |
 | A. `708355e9`, on slow hosts | 5.1, 34 | 0.5, 0.3, 1.3 | 15.3 s | 25.1 s | 11.7 s | 25.7 s |
 | B. `1e5bce31`: sessions are kept | 5.3, 30 | 0.3, 1.3, 0.9 | 11.8 s | 16.6 s | 5.2 s | 19.2 s |
+| C. `97b65371`: tails do not age, 12 groups | 3.9, 26 | not noted, 0.2, 0.9 | 11.6 s | 15.0 s | 4.4 s | 19.4 s |
 
 In run 1, a million calls were refused for a stale view. From run 2 on, a process returns to the gateway that has its shares ([gateway-affinity](gateway-affinity.md)). Run 2 has no separate timeline for ordinary calls,
 so its 3 s is read from the failures and the median. It was quicker than B although it had the faults below, so the hosts and the other changes of those hours weigh as much as our fixes.

@@ -93,6 +93,8 @@ One thing seen and left: coarse clocks that tick out of step pull each other for
 
 ## Traps
 
+All 60 were run again on `1a755475`, and each was caught.
+
 `traps/run.sh` plants each patch in a scratch copy, runs seeds from 1 until one fails, and checks that this seed passes without the patch. Traps 1 to 14 are the
 variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. The table is from a run of all 60 on `05a16a5e`.
 For a trap that a test catches, the brackets say what random seeds did when they were last tried.

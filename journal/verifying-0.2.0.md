@@ -150,7 +150,7 @@ This was one run, on `b01ec28`, which has the code of `848e418`. An earlier one,
 | The audit's 22 rows that this run can exercise | 41,948 commits, 25,136 snapshots, 2,610 unknowns | all kept |
 
 The faults cost more time than they should: 1.7% of the transactions were refused or ran out of time. See
-[performance.md](../docs/performance.md#faults-under-full-load). The benchmark can be spread over any number of machines, but no more than 200 were tried.
+[performance.md](performance-0.2.0.md#faults-under-full-load). The benchmark can be spread over any number of machines, but no more than 200 were tried.
 
 ## Real losses of power
 
