@@ -2,7 +2,7 @@ import { Writer } from '../kernel/writer.js';
 import { type Attempt, type Claim, writeAttempt, writeClaim } from './attempt.js';
 import { type TransactionId, writeId } from './id.js';
 
-const VERSION = 3;
+const VERSION = 4;
 
 /** The messages that get one reply, without the number that pairs them with it. */
 export type Question =

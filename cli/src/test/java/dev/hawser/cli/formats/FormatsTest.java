@@ -69,11 +69,34 @@ class FormatsTest {
         assertUnchanged("backup", "cli.backup.BackupFile", "FORMAT", fingerprint);
     }
 
-    private static void assertUnchanged(String format, String className, String constant, Fingerprint fingerprint)
-            throws Exception {
+    /** An operator goes by this table to choose how to upgrade, and whether a backup can be taken back. */
+    @Test
+    void theTableOfReleasesHasARowForThisOneWithItsFormats() throws Exception {
+        String release = Files.readAllLines(Path.of("../pom.xml")).stream()
+                .filter(line -> line.contains("<version>"))
+                .findFirst()
+                .orElseThrow()
+                .replaceAll("</?version>|\\s", "");
+
+        assertThat(Files.readAllLines(Path.of("../docs/operations.md")))
+                .contains("| %s | %d | %d | %d | %d |"
+                        .formatted(
+                                release,
+                                version("kernel.wire.ToGateway", "VERSION"),
+                                version("server.host.mesh.Greeting", "VERSION"),
+                                version("server.directory.copy.DirectoryFile", "FORMAT"),
+                                version("cli.backup.BackupFile", "FORMAT")));
+    }
+
+    private static int version(String className, String constant) throws ReflectiveOperationException {
         Field field = Class.forName("dev.hawser." + className).getDeclaredField(constant);
         field.setAccessible(true);
-        int version = field.getInt(null);
+        return field.getInt(null);
+    }
+
+    private static void assertUnchanged(String format, String className, String constant, Fingerprint fingerprint)
+            throws Exception {
+        int version = version(className, constant);
         String prefix = format + " " + version + " ";
         List<String> known = Files.readAllLines(VERSIONS).stream()
                 .filter(line -> line.startsWith(prefix))

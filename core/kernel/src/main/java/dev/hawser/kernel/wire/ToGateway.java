@@ -11,7 +11,7 @@ import java.util.List;
 
 /** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
 public sealed interface ToGateway extends Message {
-    int VERSION = 3;
+    int VERSION = 4;
 
     /**
      * Starts a session.

@@ -27,7 +27,7 @@ public final class DirectoryFile {
     private static final String UNFINISHED = "directory.writing";
     private static final int MAGIC = 0x48574452;
     /** Stands for the formats of the whole data folder, as this file is the first that a server reads. */
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
     private static final int HEADER_BYTES = 12;
     private static final int MAX_BYTES = 64 << 20;
