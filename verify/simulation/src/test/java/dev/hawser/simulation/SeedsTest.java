@@ -29,6 +29,21 @@ class SeedsTest {
     }
 
     @Test
+    void runsWithStaleServersAndOldMessagesKeepEveryPromise() {
+        List<Verdict> verdicts = new ArrayList<>();
+        Sweep.run(
+                Simulation.FIRST_HARSH_SEED,
+                60,
+                Math.min(8, Runtime.getRuntime().availableProcessors()),
+                verdicts::add);
+
+        assertThat(verdicts)
+                .hasSize(60)
+                .filteredOn(verdict -> !verdict.passed())
+                .isEmpty();
+    }
+
+    @Test
     void aSeedRunsTheSameEveryTimeWhetherOrNotItIsTraced() {
         for (long seed = 1_001; seed <= 1_010; seed++) {
             List<String> trace = new ArrayList<>();

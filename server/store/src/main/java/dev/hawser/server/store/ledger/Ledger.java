@@ -33,7 +33,10 @@ public final class Ledger {
         return floor;
     }
 
-    /** Returns the group's final word on the attempt, or null if it is free to pass. */
+    /**
+     * Returns the group's final word on the attempt, or null if it has none yet. A deposed leader may pass it on, so it must be
+     * a word that no later entry undoes.
+     */
     public @Nullable Vote voteOn(AttemptId attempt) {
         List<Verdict> verdicts = verdictsOn(attempt.id());
         for (Verdict verdict : verdicts) {
@@ -58,7 +61,8 @@ public final class Ledger {
                 reason = Denial.Reason.FENCED;
             }
         }
-        if (adopted != attempt.isAdopters()) {
+        // An adopter's attempt without an adoption gets no word here, since a later entry may bring that adoption.
+        if (adopted && !attempt.isAdopters()) {
             reason = Denial.Reason.ID_UNUSABLE;
         }
         return reason == null ? null : new Vote.No(Denial.of(reason));

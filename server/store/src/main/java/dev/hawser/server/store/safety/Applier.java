@@ -154,6 +154,9 @@ public final class Applier {
 
     private @Nullable Vote validate(Command.Validate command) {
         Attempt attempt = command.attempt();
+        if (AttemptId.of(attempt).isAdopters() && state.ledger.adopterOf(attempt.id()) == 0) {
+            return deny(AttemptId.of(attempt), Denial.of(Denial.Reason.ID_UNUSABLE));
+        }
         Obstacle obstacle = effort.spendOn(attempt);
         if (obstacle == null) {
             obstacle = validator.validate(attempt);
