@@ -30,6 +30,7 @@ final class LocalReplica {
     private volatile @Nullable ReplicaStatus status;
     private volatile boolean inStep;
     private volatile boolean farBehind;
+    private volatile boolean hasVoted;
 
     LocalReplica(
             Control control,
@@ -55,6 +56,14 @@ final class LocalReplica {
         toCount.look(latest);
         farBehind = latest.appliedIndex() < toCount.overdueIndex();
         status = latest;
+        if (isCaughtUpVoter()) {
+            hasVoted = true;
+        }
+    }
+
+    /** Tells whether it has been a voter at some time since it started. */
+    boolean hasVoted() {
+        return hasVoted;
     }
 
     /** Runs the task on the replica's loop, where the replica has started by then. */

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,11 @@ public final class LocalReplicas {
 
     /** The groups whose replicas are being discarded, and cannot start again until that is done. */
     private final Set<Integer> going = new TreeSet<>();
+
+    private final SingleFlight asking = new SingleFlight();
+
+    /** The first layout of this run that is known to be fresh. An older one may not name all that counts on this server. */
+    private @Nullable Layout atStart;
 
     private boolean stopping;
 
@@ -60,6 +66,9 @@ public final class LocalReplicas {
         Directory directory = control.copy().saved();
         if (directory == null || stopping) {
             return;
+        }
+        if (atStart == null) {
+            asking.run(control.client()::refresh, fresh -> atStart = fresh.layout());
         }
         directory.layout().groups().stream()
                 .filter(group -> !going.contains(group.number()))
@@ -103,9 +112,23 @@ public final class LocalReplicas {
     /** Tells whether this server votes, and keeps up, in every group that counts on it. */
     public boolean isCaughtUp(Layout layout) {
         List<Integer> voting = groupsWhere(replica -> replica.isCaughtUpVoter() && !replica.isFarBehind());
-        return layout.groups().stream()
-                .filter(group -> group.wanted().contains(control.self()) && !group.isMoving())
-                .allMatch(group -> voting.contains(group.number()));
+        Layout first = atStart;
+        return first != null
+                && layout.groups().stream()
+                        .filter(group -> group.holders().contains(control.self()) && !isJoining(group, first))
+                        .allMatch(group -> voting.contains(group.number()));
+    }
+
+    /**
+     * Tells whether a replica is moving here that the group cannot count on yet. That is certain only if the move began during this run, as
+     * an earlier run may have become a voter.
+     */
+    private boolean isJoining(GroupEntry group, Layout first) {
+        int number = group.number();
+        LocalReplica replica = running.get(number);
+        boolean heldAtStart =
+                number <= first.groupCount() && first.group(number).holders().contains(control.self());
+        return group.isMoving() && !heldAtStart && (replica == null || !replica.hasVoted());
     }
 
     public void forceRejoin(int group) {
