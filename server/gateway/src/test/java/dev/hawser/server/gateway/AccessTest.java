@@ -59,6 +59,26 @@ class AccessTest {
     }
 
     @Test
+    void aStrangersFirstPacketMustBeItsHello() {
+        var stranger = new ScriptedProcess(scene);
+        stranger.say();
+        assertThat(stranger.goodbye()).isEqualTo(Code.MALFORMED);
+    }
+
+    @Test
+    void aShareThatIsNamedByItsIdIsNotNamedToThoseWhoMayNotReadIt() {
+        int gate = scene.gate.id();
+        clerk.say(new ToGateway.Reopen(2, List.of(gate), List.of(0L)), new ToGateway.Delete(3, gate));
+        var resuming = new ScriptedProcess(scene);
+        resuming.say(new ToGateway.Hello(ToGateway.VERSION, 0, token(CLERK, WRITE_YARD), 0, List.of(gate)));
+
+        assertThat(clerk.take(Failed.class))
+                .hasSize(2)
+                .allSatisfy(failed -> assertThat(failed.problem().text()).doesNotContain("gate"));
+        assertThat(resuming.takeOne(ToProcess.Goodbye.class).problem().text()).doesNotContain("gate");
+    }
+
+    @Test
     void creatingTakesTheWriteRight() {
         clerk.say(new Open(2, List.of("berth/new"), true));
         assertThat(failure()).isEqualTo(Code.FORBIDDEN);

@@ -75,8 +75,9 @@ public final class HostedServer {
         var started = new CompletableFuture<Server>();
         Supplier<@Nullable Secret> secret =
                 () -> started.isDone() ? started.join().secret() : null;
-        Authenticator authenticator =
-                security == null ? Authenticator.ALLOW_ALL : keep(opened, new JwtAuthenticator(security, secret));
+        Authenticator authenticator = security == null
+                ? Authenticator.ALLOW_ALL
+                : keep(opened, new JwtAuthenticator(security, config.data(), secret));
         FileDisk disk = keep(opened, FileDisk.lock(config.data()));
         LiveMeters meters = config.monitor() == null ? null : new LiveMeters();
         RealWorld world =

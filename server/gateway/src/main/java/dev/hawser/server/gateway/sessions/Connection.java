@@ -28,6 +28,7 @@ final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
+    private static final String ONLY_A_HELLO = "nothing but one hello may come before the welcome";
     private static final Problem OUT_OF_REACH =
             new Problem(Code.TRY_ELSEWHERE, "the gateway can reach none of those shares");
 
@@ -70,6 +71,8 @@ final class Connection implements Link.Listener {
     public void onMessage(byte[] bytes) {
         silenceMicros = 0;
         try {
+            // The port trusts a connection with more once it has sent a packet, so that packet must be the hello.
+            ByteReader.require(session != null || (!greeted && bytes.length > 0), ONLY_A_HELLO);
             var in = new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET);
             int messages = 0;
             while (in.hasMore() && !closed) {
@@ -101,7 +104,7 @@ final class Connection implements Link.Listener {
             greeted = true;
             greet(hello);
         } else {
-            throw new MalformedException("nothing but one hello may come before the welcome");
+            throw new MalformedException(ONLY_A_HELLO);
         }
     }
 
@@ -150,7 +153,7 @@ final class Connection implements Link.Listener {
     private void welcome(Hello hello, Identity identity, List<ShareEntry> shares) {
         Problem problem = hello.operator() && !identity.isAdmin()
                 ? new Problem(Code.FORBIDDEN, "an operator's session takes the admin right on every share")
-                : Rights.lacking(identity, Right.READ, Rights.names(shares));
+                : Rights.lackingOnFound(identity, Right.READ, shares);
         if (problem == null && isUseless(hello, shares)) {
             problem = OUT_OF_REACH;
         }

@@ -151,7 +151,7 @@ final class Requests {
     /** Takes the views of the copies that the process has of the shares, or none if it has no copies. */
     private void join(int request, List<ShareEntry> shares, List<Long> views) {
         // The token may have been renewed while the directory was asked.
-        Problem problem = Rights.lacking(caller.identity(), Right.READ, Rights.names(shares));
+        Problem problem = Rights.lackingOnFound(caller.identity(), Right.READ, shares);
         if (problem != null) {
             fail(request, problem);
         } else if (frames.heldCountWith(shares) > maxOpenShares) {
@@ -234,7 +234,7 @@ final class Requests {
             }
         });
         services.catalog().findByIds(List.of(delete.share()), loop, done.after(found -> {
-            Problem forbidden = Rights.lacking(caller.identity(), Right.ADMIN, Rights.names(found));
+            Problem forbidden = Rights.lackingOnFound(caller.identity(), Right.ADMIN, found);
             if (forbidden != null) {
                 done.fail(forbidden);
             } else if (found.isEmpty()) {

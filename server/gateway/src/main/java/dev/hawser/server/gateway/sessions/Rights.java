@@ -12,15 +12,30 @@ import org.jspecify.annotations.Nullable;
 final class Rights {
     private Rights() {}
 
-    /** Returns the problem if the identity lacks the right on one of the shares, or null. */
+    /** Returns the problem if the identity lacks the right on one of the shares, whose names it knows, or null. */
     static @Nullable Problem lacking(Identity identity, Right right, List<String> shares) {
         for (String share : shares) {
             if (!identity.may(right, share)) {
-                String name = right.name().toLowerCase(Locale.ROOT);
-                return new Problem(Problem.Code.FORBIDDEN, "the token grants no " + name + " right on " + share);
+                return forbidden(right, share);
             }
         }
         return null;
+    }
+
+    /** Does the same for shares that may have been asked for by id. It takes the read right to learn a share's name. */
+    static @Nullable Problem lackingOnFound(Identity identity, Right right, List<ShareEntry> shares) {
+        for (ShareEntry share : shares) {
+            if (!identity.may(right, share.name())) {
+                boolean mayKnowName = identity.may(Right.READ, share.name());
+                return forbidden(right, mayKnowName ? share.name() : "the share with the id " + share.id());
+            }
+        }
+        return null;
+    }
+
+    private static Problem forbidden(Right right, String share) {
+        String name = right.name().toLowerCase(Locale.ROOT);
+        return new Problem(Problem.Code.FORBIDDEN, "the token grants no " + name + " right on " + share);
     }
 
     static List<String> names(List<ShareEntry> shares) {

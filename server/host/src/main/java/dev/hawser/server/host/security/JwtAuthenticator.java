@@ -1,12 +1,17 @@
 package dev.hawser.server.host.security;
 
+import com.nimbusds.jose.HeaderParameterNames;
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObject;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.Base64URL;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.hawser.kernel.wire.Problem;
@@ -15,6 +20,7 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.host.config.SecurityConfig;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.Set;
@@ -35,6 +41,9 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     private static final int THREADS = 2;
     private static final int MAX_WAITING = 4_096;
 
+    /** No hello has room for more. Parsing can take a hundred times a token's size, and comes before any proof. */
+    private static final int MAX_TOKEN_CHARS = 16 << 10;
+
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
     private final AtomicBoolean keysMissing = new AtomicBoolean();
     private final ExecutorService checkers = new ThreadPoolExecutor(
@@ -47,10 +56,10 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
 
     private final Supplier<@Nullable Secret> clusterSecret;
 
-    /** The supplier gives null until the server has joined its cluster. */
-    public JwtAuthenticator(SecurityConfig config, Supplier<@Nullable Secret> clusterSecret) {
+    /** The supplier gives null until the server has joined its cluster. Nothing is saved in the folder before that. */
+    public JwtAuthenticator(SecurityConfig config, Path dataFolder, Supplier<@Nullable Secret> clusterSecret) {
         this.clusterSecret = clusterSecret;
-        processor.setJWSKeySelector(TokenKeys.at(config.tokenKeys()));
+        processor.setJWSKeySelector(TokenKeys.at(config.tokenKeys(), dataFolder));
         processor.setJWSTypeVerifier(
                 new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
         processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
@@ -69,6 +78,10 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
             answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "This cluster requires a token."));
             return;
         }
+        if (token.length() > MAX_TOKEN_CHARS) {
+            answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "The token is longer than 16 KB."));
+            return;
+        }
         try {
             checkers.execute(() -> check(token, answer));
         } catch (RejectedExecutionException full) {
@@ -84,19 +97,28 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
         }
         Identity identity;
         try {
-            identity = TokenClaims.identity(processor.process(token, null), Instant.now(), secret);
+            identity = TokenClaims.identity(processor.process(parse(token), null), Instant.now(), secret);
         } catch (KeySourceException unreachable) {
             if (!keysMissing.getAndSet(true)) {
                 LOG.warn("Cannot get the keys that tokens are checked with: {}", unreachable.getMessage());
             }
             answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway cannot get the keys for tokens."));
             return;
-        } catch (ParseException | BadJOSEException | JOSEException | RuntimeException bad) {
+        } catch (ParseException | BadJOSEException | JOSEException | RuntimeException | StackOverflowError bad) {
             answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "The token is not accepted: " + bad.getMessage()));
             return;
         }
         keysMissing.set(false);
         answer.accept(identity);
+    }
+
+    /** A key inside a token is never trusted, and its certificates would be parsed to any depth. */
+    private static SignedJWT parse(String token) throws ParseException {
+        Base64URL header = JOSEObject.split(token)[0];
+        if (JSONObjectUtils.parse(header.decodeToString()).containsKey(HeaderParameterNames.JWK)) {
+            throw new ParseException("It carries a key of its own", 0);
+        }
+        return SignedJWT.parse(token);
     }
 
     @Override

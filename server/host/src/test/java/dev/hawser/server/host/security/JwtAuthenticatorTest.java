@@ -14,6 +14,7 @@ import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -34,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +50,12 @@ import org.junit.jupiter.api.io.TempDir;
 class JwtAuthenticatorTest {
     private final ECKey key = newKey();
     private final Path keyFile;
+    private Path dataFolder;
     private volatile @Nullable Secret secret = new Secret(1, 2);
     private JwtAuthenticator authenticator;
 
     JwtAuthenticatorTest(@TempDir Path folder) throws IOException, JOSEException {
+        dataFolder = folder;
         keyFile = Files.writeString(folder.resolve("keys"), new JWKSet(key).toString());
         authenticator = authenticator(keyFile.toUri());
     }
@@ -111,6 +115,46 @@ class JwtAuthenticatorTest {
     }
 
     @Test
+    void aTokenThatCouldNotBeInAHelloIsNotEvenParsed() throws Exception {
+        assertThat(check(sign(claims().claim("padding", "x".repeat(11_000)), key)))
+                .isInstanceOf(Identity.class);
+        assertThat(check(sign(claims().claim("padding", "x".repeat(13_000)), key)))
+                .isEqualTo(Problem.Code.UNAUTHENTICATED);
+    }
+
+    /** Some JDKs overflow their stack on the second token's certificate. */
+    @Test
+    void aKeyInsideATokenIsNotEvenParsed() throws Exception {
+        var header = new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID());
+        var token = new SignedJWT(header.jwk(key.toPublicJWK()).build(), claims().build());
+        token.sign(new ECDSASigner(key));
+        assertThat(check(token.serialize())).isEqualTo(Problem.Code.UNAUTHENTICATED);
+
+        byte[] nested = HexFormat.of().parseHex("3080".repeat(4_400));
+        String hostile = """
+                {"alg":"ES256","jwk":{"kty":"oct","k":"AA","x5c":["%s"]}}""".formatted(Base64.getEncoder().encodeToString(nested));
+        assertThat(check(Base64URL.encode(hostile) + ".e30.AAAA")).isEqualTo(Problem.Code.UNAUTHENTICATED);
+    }
+
+    @Test
+    void aKeyThatIsReplacedInItsFileStopsCountingWhateverItsForm() throws Exception {
+        writePem(key);
+        authenticator = authenticator(keyFile.toUri());
+        assertThat(check(sign(claims(), key))).isInstanceOf(Identity.class);
+
+        ECKey second = newKey();
+        Files.writeString(keyFile, new JWKSet(second).toString());
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+        assertThat(check(sign(claims(), second))).isInstanceOf(Identity.class);
+
+        ECKey third = newKey();
+        writePem(third);
+        assertThat(check(sign(claims(), second))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+        Files.writeString(keyFile, "{ half written");
+        assertThat(check(sign(claims(), third))).isInstanceOf(Identity.class);
+    }
+
+    @Test
     void aPublicKeyInPemServesToo() throws Exception {
         var rsa = new RSAKeyGenerator(2048).generate();
         String encoded =
@@ -143,10 +187,24 @@ class JwtAuthenticatorTest {
         http.stop(0);
         assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
 
+        // A restart keeps the last keys, but only for the address that gave them.
+        authenticator = authenticator(address);
+        assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+        authenticator = authenticator(address.resolve("other"));
+        assertThat(check(sign(claims(), next))).isEqualTo(Problem.Code.TRY_ELSEWHERE);
+
+        dataFolder = Files.createDirectory(dataFolder.resolve("empty"));
         authenticator = authenticator(address);
         for (int attempt = 0; attempt < 4; attempt++) {
             assertThat(check(sign(claims(), next))).isEqualTo(Problem.Code.TRY_ELSEWHERE);
         }
+    }
+
+    private void writePem(ECKey signer) throws IOException, JOSEException {
+        String encoded =
+                Base64.getMimeEncoder().encodeToString(signer.toPublicKey().getEncoded());
+        Files.writeString(keyFile, "-----BEGIN PUBLIC KEY-----\n" + encoded + "\n-----END PUBLIC KEY-----\n");
     }
 
     private Object check(String token) {
@@ -167,7 +225,8 @@ class JwtAuthenticatorTest {
 
     private JwtAuthenticator authenticator(URI keys) {
         Path unused = Path.of("");
-        return new JwtAuthenticator(new SecurityConfig(unused, unused, unused, keys, "port", "hawser"), () -> secret);
+        return new JwtAuthenticator(
+                new SecurityConfig(unused, unused, unused, keys, "port", "hawser"), dataFolder, () -> secret);
     }
 
     private static JWTClaimsSet.Builder claims() {

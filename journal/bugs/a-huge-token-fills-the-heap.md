@@ -1,0 +1,13 @@
+# A huge token in a renewal ends a server
+
+Reports: X9. Harm: security. State: fixed.
+
+**How it showed.** A client without rights renewed with a token of 38 MB. Four such ended a server of 2 GB.
+
+**Cause.** A renewal could be as large as any message, and a token's claims are parsed before its signature is checked.
+
+**Fix.** A token of over 16 KB is refused before it is queued.
+
+**Cost.** None. No hello had room for such a token.
+
+**Test.** `JwtAuthenticatorTest.aTokenThatCouldNotBeInAHelloIsNotEvenParsed`, which failed before the fix.
