@@ -1,4 +1,5 @@
 import { Connection, type ConnectionListener } from './connection/connection.js';
+import { after } from './connection/moment.js';
 import { Requests } from './connection/requests.js';
 import type { SocketOpener } from './connection/socket.js';
 import type { Tokens } from './connection/tokens.js';
@@ -53,7 +54,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   /** Resolves at the first welcome. */
   connect(timeoutMs: number): Promise<void> {
     return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => this.#endConnecting?.(this.connection.timeoutError('Connecting')), timeoutMs);
+      const timer = after(timeoutMs, () => this.#endConnecting?.(this.connection.timeoutError('Connecting')));
       this.#endConnecting = (failure) => {
         clearTimeout(timer);
         this.#endConnecting = undefined;

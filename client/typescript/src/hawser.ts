@@ -59,11 +59,12 @@ export class Hawser {
     const urls = (typeof addresses === 'string' ? addresses.split(',') : addresses).map((one) => urlOf(one.trim()));
     if (urls.length === 0) throw new TypeError('Give the address of at least one gateway.');
     const tokens = new Tokens(options.token ?? '');
-    await tokens.fetch();
+    const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
+    const startMs = performance.now();
+    await tokens.fetchFirst(deadlineMs);
     const openSocket = options.openSocket ?? (await defaultOpener());
     const engine = new Engine(urls, openSocket, tokens, options.shortcuts ?? defaultShortcutPolicy());
-    const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
-    await engine.connect(deadlineMs);
+    await engine.connect(deadlineMs - (performance.now() - startMs));
     return new Hawser(engine, deadlineMs);
   }
 

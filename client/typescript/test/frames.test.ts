@@ -1,5 +1,6 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { InDoubtError } from '../src/index.js';
+import { ShareCopy } from '../src/view/share-copy.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
 test('a frame is shown whole, and earlier snapshots stay as they were', async () => {
@@ -78,6 +79,41 @@ test('what a watcher throws is logged, and is no uncaught exception', async () =
   await gateway.endFrame(200);
 
   expect(logged).toHaveBeenCalledExactlyOnceWith(expect.any(String), failure);
+});
+
+test('what an onDurable listener throws is logged, and the caller is told of its commit', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const logged = vi.spyOn(console, 'error').mockImplementation(() => {});
+  onTestFinished(() => logged.mockRestore());
+  const [id, failure] = [hawser.newTransactionId(), new Error('as scripted')];
+  const onDurable = () => {
+    throw failure;
+  };
+  const outcome = hawser.tryTransact((tx) => yard.put(tx, 'a', 'x'), { id, onDurable });
+
+  await gateway.commitAll([id], 150);
+
+  expect(await outcome).toMatchObject({ status: 'committed' });
+  expect(logged).toHaveBeenCalledExactlyOnceWith(expect.any(String), failure);
+});
+
+test('an error while a frame is taken in closes the connection, so that nothing is built on half of it', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  vi.spyOn(console, 'error').mockImplementation(() => {});
+  onTestFinished(() => void vi.restoreAllMocks());
+  await gateway.entry(1, 150, putSlot('a', 'left'));
+  await gateway.entry(2, 150, putSlot('b', 'arrived'));
+  vi.spyOn(ShareCopy.prototype, 'name', 'get').mockImplementationOnce(() => {
+    throw new RangeError('Out of memory');
+  });
+
+  await gateway.endFrame(200).catch(() => {});
+
+  expect(hawser.state).toBe('closed');
+  expect(await hawser.tryTransact((tx) => yard.put(tx, 'a', 'x'))).toMatchObject({
+    reason: 'closed',
+    message: expect.stringContaining('Out of memory'),
+  });
 });
 
 test('a watcher hears nothing of a share once it is closed', async () => {
@@ -274,5 +310,19 @@ test('copies are never mixed with those of another cluster', async () => {
   gateway.breakLink();
   await gateway.welcome(43n);
 
+  expect(hawser.state).toBe('closed');
+});
+
+test('an address that now leads to another cluster is passed over, until all do', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start(['gateway:1', 'gateway:2']);
+  gateway.breakLink();
+  await gateway.welcome(43n);
+  await gateway.welcome();
+  expect(hawser.state).toBe('connected');
+
+  gateway.breakLink();
+  await gateway.welcome(43n);
+  await vi.advanceTimersByTimeAsync(100);
+  await gateway.welcome(43n);
   expect(hawser.state).toBe('closed');
 });

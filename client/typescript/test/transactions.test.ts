@@ -1,3 +1,4 @@
+import { runInNewContext } from 'node:vm';
 import { expect, test } from 'vitest';
 import { Hawser, NoSuchShareError, type SharedMap, ShareNotOpenError, type Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
@@ -148,6 +149,61 @@ test('a body that throws, is async or writes too much leaves nothing behind', as
   );
 
   expect(await hawser.transact((tx) => numbers.size(tx))).toBe(0);
+});
+
+test('a body that returns before it is done is rejected, whatever its kind of promise', async () => {
+  const hawser = await cluster.connect();
+  const numbers = await numbersIn(hawser, 'unfinished');
+  const step = (tx: Transaction) => increment(tx, numbers);
+  const foreign = runInNewContext('async (tx) => { step(tx); await 0; step(tx); }', { step });
+  const generator = function* (tx: Transaction) {
+    yield step(tx);
+  };
+
+  await expect(hawser.transact(foreign)).rejects.toThrow('cannot be async');
+  await expect(hawser.transact(generator)).rejects.toThrow('cannot be a generator');
+
+  expect(await hawser.transact((tx) => numbers.size(tx))).toBe(0);
+});
+
+test('half a surrogate pair is refused in values and in names, and harms nothing', async () => {
+  const hawser = await cluster.connect();
+  const share = await hawser.create('halves');
+  const [half, complaint] = ['ship 🚢'.slice(0, 6), 'not well-formed'];
+
+  for (const value of [half, { note: half }, { [half]: 1 }, [new Set([half])]])
+    await expect(hawser.transact((tx) => share.map('notes').put(tx, 'a', value))).rejects.toThrow(complaint);
+  expect(() => share.map(half)).toThrow(complaint);
+  for (const request of [hawser.create, hawser.delete, hawser.locate, hawser.list] as ((name: string) => unknown)[])
+    await expect(request.call(hawser, half)).rejects.toThrow(complaint);
+
+  // A label is cut to its limit, and is sent when a turn is asked for.
+  const whole = (tx: Transaction) => share.map('notes').put(tx, 'a', 'ship 🚢');
+  await hawser.transact(whole, { label: `a${'🚢'.repeat(40)}`, longRunning: { bodyMs: 1, outline: whole } });
+  expect(share.map('notes').get(hawser.snapshot(), 'a')).toBe('ship 🚢');
+});
+
+test('a transaction with more items than a gateway takes is refused, and not sent', async () => {
+  const hawser = await cluster.connect();
+  const numbers = (await hawser.create('items')).set('numbers', 'integer');
+  const body = (tx: Transaction) => {
+    for (let i = 0; i < 249_999; i++) numbers.delete(tx, i);
+  };
+
+  expect(await hawser.tryTransact(body)).toMatchObject({ status: 'refused', reason: 'tooLarge' });
+});
+
+test('connecting gives up on a token function that never answers', async () => {
+  const connecting = Hawser.connect(cluster.addresses, { token: () => new Promise(() => {}), deadlineMs: 100 });
+
+  await expect(connecting).rejects.toThrow('token has not answered');
+}, 10_000);
+
+test('a deadline may be endless', async () => {
+  const hawser = await cluster.connect({ deadlineMs: Infinity });
+
+  await hawser.create('endless');
+  expect(await hawser.list('endless')).toEqual(['endless']);
 });
 
 test('shares open as a whole, close, and open again with what was missed', async () => {

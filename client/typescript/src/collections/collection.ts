@@ -6,7 +6,7 @@ import type { Transaction } from '../transaction/draft.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
 import { decodeAt, difference, encodeObject, encodePatch, PLAIN_FIELD, withoutPlainValue } from '../values/objects.js';
-import { isRecord, TYPE_FIELD, wasRead } from '../values/values.js';
+import { isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -14,7 +14,10 @@ import type { ShareIdentity } from '../view/share-identity.js';
 /** Some fields of a record. Null stands for a field that is not there. */
 export type SomeFields<V> = { readonly [Name in keyof V]?: V[Name] | null };
 
-/** Sets some fields of a record without reading it. The leader aborts if it is absent, or differs from `onlyIf`. */
+/**
+ * Sets some fields of a record. The leader aborts if it is absent, or differs from `onlyIf`. The record is read only if a new
+ * value holds an object that you built, which is an edit of the stored one, as for `put`.
+ */
 export interface Update<V> {
   readonly set: SomeFields<V>;
   readonly onlyIf?: SomeFields<V>;
@@ -76,23 +79,16 @@ export abstract class SharedCollection {
 
   /** Writes a value by the rule of `SharedMap.put`. */
   protected putObject(tx: Transaction, key: Key, value: unknown): void {
-    const isEdit = value instanceof Map || (isRecord(value) && !wasRead(value));
-    if (!isEdit) return this.overwriteObject(tx, key, value);
+    if (!isEdit(value)) return this.overwriteObject(tx, key, value);
     const writer = this.writer(tx);
-    const stored = writer.peek(key);
-    const object = encodeObject(value, stored);
-    if (!writer.hasRead(key)) {
-      if (!isRecord(value)) {
-        if (sameBytes(object, encodeObject(value))) return writer.write({ kind: 'put', key, object });
-      } else if (!(PLAIN_FIELD in value || TYPE_FIELD in value)) {
-        // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.
-        const patch = encodePatch(value, withoutPlainValue());
-        if (sameBytes(object, patched(stored, patch))) return writer.write({ kind: 'patch', key, object: patch });
-      }
-      // The result rests on the stored value, and so is only right if that is still there at commit.
-      writer.get(key);
+    if (!writer.hasRead(key) && isRecord(value) && !(PLAIN_FIELD in value || TYPE_FIELD in value) && isFlat(value)) {
+      // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.
+      const [stored, patch] = [writer.peek(key), encodePatch(value, withoutPlainValue())];
+      if (sameBytes(encodeObject(value, stored), patched(stored, patch)))
+        return writer.write({ kind: 'patch', key, object: patch });
     }
-    writeWhole(writer, key, object);
+    // The result rests on the stored value, even on its having nothing to keep, and so is only right if that is still there at commit.
+    writeWhole(writer, key, encodeObject(value, writer.get(key)));
   }
 
   protected overwriteObject(tx: Transaction, key: Key, value: unknown): void {
@@ -102,7 +98,8 @@ export abstract class SharedCollection {
   protected updateObject<V>(tx: Transaction, key: Key, { set, onlyIf = {} }: Update<V>): void {
     const writer = this.writer(tx);
     // Expecting no plain value keeps the fields from being merged into one.
-    const [fields, patch] = [encodePatch(onlyIf, withoutPlainValue()), encodePatch(set)];
+    const fields = encodePatch(onlyIf, withoutPlainValue());
+    const patch = encodePatch(set, new Map(), isFlat(set) ? undefined : writer.get(key));
     if (writer.writesTo(key).length === 0) {
       writer.guard({ kind: 'matches', key, fields });
     } else if (!matches(writer.get(key), fields)) {
@@ -128,6 +125,9 @@ export abstract class SharedCollection {
     return reader;
   }
 }
+
+/** Tells whether each field simply replaces the stored one, which the leader can do for a process that has not read that. */
+const isFlat = (record: object): boolean => !Object.values(record).some(isEdit);
 
 /** If the key has been read, its object is still there at commit, and only the difference needs to be sent. */
 function writeWhole(writer: ShareWriter, key: Key, object: Uint8Array): void {

@@ -51,6 +51,8 @@ export class Connection {
   readonly #chooser: RouteChooser;
   /** How each gateway last failed, since the last welcome. */
   readonly #failures = new Map<string, string>();
+  /** The addresses that have led to another cluster, since the last welcome. */
+  readonly #ofOtherClusters = new Set<string>();
   #trouble: Problem;
   #session: Session | undefined;
   #ticker: ReturnType<typeof setInterval> | undefined;
@@ -145,6 +147,12 @@ export class Connection {
     this.listener.onTick();
   }
 
+  /** Closes after an error inside the client. A copy may have half of a frame, and commits that were made on it would be accepted. */
+  crash(failure: unknown): void {
+    console.error('A Hawser connection has failed, and is closed.', failure);
+    this.close(`The connection has been closed after an error, as its copies can no longer be trusted: ${failure}`);
+  }
+
   /** The cluster of the last welcome, or 0. */
   get cluster(): bigint {
     return this.#cluster;
@@ -180,6 +188,7 @@ export class Connection {
         hello: () => (this.#onlyAsks ? this.#candidateHello([]) : this.#hello()),
         onMessage: (message) => this.#onMessage(message),
         onBroken: (why) => this.#onBroken(why),
+        onCrashed: (failure) => this.crash(failure),
       });
     } catch (failure) {
       this.#noteFailure(url, { code: 'unavailable', text: `Gateway ${url} could not be dialled: ${failure}` });
@@ -270,11 +279,12 @@ export class Connection {
     if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
     if (message.kind === 'welcome') {
       if (this.#cluster !== 0n && this.#cluster !== message.cluster) {
-        return this.close(`Gateway ${session.url} belongs to another cluster.`);
+        return this.#onOtherCluster(`Gateway ${session.url} belongs to another cluster.`);
       }
       this.#cluster = message.cluster;
       this.#addresses.onWelcomed();
       this.#failures.clear();
+      this.#ofOtherClusters.clear();
       session.isWelcomed = true;
       this.#nameAddresses();
     } else if (message.kind === 'gateways') {
@@ -306,11 +316,18 @@ export class Connection {
 
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {
     const told = { ...problem, text: `Gateway ${this.#session?.url} says: ${problem.text}` };
-    if (problem.code === 'wrongCluster') return this.close(told.text);
+    if (problem.code === 'wrongCluster') return this.#onOtherCluster(told.text);
     if (refusalFor(problem).reason === 'denied') this.tokens.onRejected();
     this.#addresses.onRefused();
     this.#abandon(told);
     this.listener.onMessage({ kind: 'goodbye', problem: told });
+  }
+
+  /** A removed server's address may be given to another cluster, while the other addresses still work. */
+  #onOtherCluster(text: string): void {
+    this.#ofOtherClusters.add(this.#session!.url);
+    if (this.urls.every((url) => this.#ofOtherClusters.has(url))) this.close(text);
+    else this.#abandon({ code: 'unavailable', text });
   }
 
   #fail(why: string): void {

@@ -14,3 +14,6 @@ export class Moment {
     return this.#monotonicMs > other.#monotonicMs;
   }
 }
+
+/** Is `setTimeout` for a delay of any length. That fires at once if the delay does not fit 31 bits. */
+export const after = (delayMs: number, callback: () => void) => setTimeout(callback, Math.min(delayMs, 0x7fffffff));

@@ -1,7 +1,8 @@
 import { errorFor, RefusedError } from '../errors.js';
-import type { Question } from '../wire/to-gateway.js';
+import { encode, type Question } from '../wire/to-gateway.js';
 import type { Incoming, Problem } from '../wire/to-process.js';
 import type { Connection } from './connection.js';
+import { after } from './moment.js';
 
 interface Replies {
   open: Incoming<'opened'>;
@@ -40,19 +41,21 @@ export class Requests {
     isWanted = () => true,
   ): number {
     const request = (this.#lastNumber = (this.#lastNumber % 0x7fffffff) + 1);
+    // What cannot be encoded fails here, even without a session, and is not kept for the next one.
+    const message = encode({ ...question, request });
     this.#byNumber.set(request, { question, onEnd: onEnd as Request['onEnd'], isWanted, isDueAgain: false });
-    this.connection.send({ ...question, request });
+    this.connection.send(message);
     return request;
   }
 
   ask<Q extends Question>(question: Q, timeoutMs: number): Promise<Replies[Q['kind']]> {
     return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => this.#end(request, this.connection.timeoutError('The request')), timeoutMs);
       const request = this.send(question, (reply) => {
         clearTimeout(timer);
         if (reply instanceof Error) reject(reply);
         else resolve(reply);
       });
+      const timer = after(timeoutMs, () => this.#end(request, this.connection.timeoutError('The request')));
       if (this.connection.state === 'closed') this.onTick();
     });
   }

@@ -144,6 +144,8 @@ export class RouteChooser {
       hello: () => this.traveller.candidateHello(this.#namedIn(search)),
       onMessage: (message) => this.#onMessage(search, candidate!, message),
       onBroken: () => this.#drop(search, candidate!),
+      // Nothing that a candidate says reaches the copies.
+      onCrashed: () => this.#drop(search, candidate!),
     });
     if (candidate) search.candidates.add(candidate);
     else this.#askNext(search);

@@ -11,6 +11,8 @@ export interface SessionListener {
   hello(): Uint8Array;
   onMessage(message: ToProcess): void;
   onBroken(why: string): void;
+  /** Hears that handling a message has failed for another reason than its bytes, and may have been left half done. */
+  onCrashed(failure: unknown): void;
 }
 
 /** One WebSocket to one gateway. What is sent in one task travels in one packet. After `close`, nothing is heard of it. */
@@ -82,8 +84,8 @@ export class Session {
       }
     } catch (failure) {
       // Whatever the cause, the rest of the packet is lost, and a frame with a gap must never end.
-      this.#break(`what it sent could not be used (${failure})`);
-      if (!(failure instanceof MalformedError)) throw failure;
+      if (failure instanceof MalformedError) this.#break(`what it sent could not be used (${failure})`);
+      else this.listener.onCrashed(failure);
     }
   }
 

@@ -1,3 +1,8 @@
+import { RefusedError } from '../errors.js';
+import { requireWellFormed } from '../kernel/keys.js';
+import { refused } from '../outcomes.js';
+import { after } from './moment.js';
+
 /** A token, or a function that gives the current one. It is asked again before the token expires. */
 export type TokenSource = string | (() => string | Promise<string>);
 
@@ -15,9 +20,20 @@ export class Tokens {
 
   constructor(private readonly source: TokenSource) {}
 
+  /** Gets the first token, without which no gateway can be dialled. */
+  fetchFirst(timeoutMs: number): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const why = 'Connecting took too long. The function that gives the token has not answered.';
+      const timer = after(timeoutMs, () => reject(new RefusedError(refused('unavailable', why))));
+      this.fetch()
+        .then(resolve, reject)
+        .finally(() => clearTimeout(timer));
+    });
+  }
+
   async fetch(): Promise<void> {
     if (typeof this.source === 'string') {
-      this.current = this.source;
+      this.current = requireWellFormed(this.source);
       return;
     }
     const asked = ++this.#asked;
@@ -25,7 +41,7 @@ export class Tokens {
     const token = await this.source();
     if (asked < this.#answered) return;
     this.#answered = asked;
-    this.current = token;
+    this.current = requireWellFormed(token);
     this.#dueAtMs = performance.now() + Math.max(LEAST_GAP_MS, Math.min(remainingMs(token) / 3, LONGEST_GAP_MS));
   }
 

@@ -14,7 +14,15 @@ export const MAX_KEY_BYTES = 1024;
 const encoder = new TextEncoder();
 const decoder = new TextDecoder('utf-8', { ignoreBOM: true });
 
-export const utf8 = (text: string): Uint8Array => encoder.encode(text);
+/** The encoder would turn half a surrogate pair into a replacement character, which changes a value and makes two names one. */
+export function requireWellFormed(text: string): string {
+  const at = text.search(/\p{Surrogate}/u);
+  if (at < 0) return text;
+  const excerpt = JSON.stringify(text.slice(Math.max(0, at - 20), at + 1));
+  throw new TypeError(`A text is not well-formed Unicode: ${excerpt} ends in half of a surrogate pair.`);
+}
+
+export const utf8 = (text: string): Uint8Array => encoder.encode(requireWellFormed(text));
 export const fromUtf8 = (bytes: Uint8Array): string => decoder.decode(bytes);
 
 export function keyOfBytes(bytes: Uint8Array): Key {

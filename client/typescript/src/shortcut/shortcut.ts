@@ -77,6 +77,7 @@ export class Shortcut {
       hello: () => this.#hello(),
       onMessage: (message) => this.#onMessage(message),
       onBroken: () => around.onFailed(this),
+      onCrashed: (failure) => around.connection.crash(failure),
     });
   }
 

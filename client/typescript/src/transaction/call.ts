@@ -5,6 +5,7 @@ import { Attempts } from '../safety/attempts.js';
 import type { ShareKey } from '../shortcut/hot-keys.js';
 import { TUNING } from '../tuning.js';
 import { describeKey } from '../values/collection-keys.js';
+import { runGuarded } from '../watch/listeners.js';
 import type { Attempt, Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Denial, Incoming } from '../wire/to-process.js';
@@ -243,8 +244,7 @@ export class Call<T> {
     const deleted = draft.deletedShareOf(parts);
     switch (answer?.kind) {
       case 'committed': {
-        // In a task of its own, so that a listener which throws cannot turn a commit into a failure.
-        if (this.onDurable) queueMicrotask(() => this.onDurable?.(answer.time));
+        runGuarded(() => this.onDurable?.(answer.time), 'A Hawser onDurable listener failed. Its commit stands.');
         const isVisible = await this.#awaitVisible(answer.time, draft, parts);
         if (isVisible) calls.admission.onBack(Math.min(sentMs, performance.now()));
         return this.#committed(value, answer.time, isVisible);

@@ -83,7 +83,8 @@ export class Calls {
       this,
       id,
       body,
-      (options.label ?? '').slice(0, MAX_LABEL_LENGTH),
+      // The cut may go through a surrogate pair.
+      (options.label ?? '').slice(0, MAX_LABEL_LENGTH).replace(/\p{Surrogate}/gu, ''),
       options.deadlineMs,
       options.onDurable,
       options.longRunning,

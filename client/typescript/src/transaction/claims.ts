@@ -5,6 +5,8 @@ import { ListPart } from '../values/collection-keys.js';
 import type { Attempt, Claim } from '../wire/attempt.js';
 
 const MAX_BYTES = 32 << 20;
+/** A gateway takes so many list items in a packet. */
+const MAX_CLAIMS = 250_000;
 /** The most that a claim takes on the wire, beside its keys. */
 const CLAIM_BYTES = 12;
 
@@ -29,7 +31,7 @@ export function firstDistinct(claims: readonly Claim[], most: number): Claim[] {
   const distinct = new Map<string, Claim>();
   let bytes = 0;
   for (const claim of claims) {
-    if (distinct.size >= most || bytes >= MAX_BYTES) break;
+    if (distinct.size >= Math.min(most, MAX_CLAIMS) || bytes >= MAX_BYTES) break;
     const { from, to } = rangeOf(claim.span);
     distinct.set(JSON.stringify([claim.share, claim.span, claim.mode]), claim);
     bytes += CLAIM_BYTES + from.length + to.length;

@@ -42,7 +42,8 @@ export class Delivery {
     const { parts } = this.attempt;
     const items = parts.reduce(
       (sum, { reads, guards, writes }) => sum + reads.length + guards.length + writes.length,
-      0,
+      // Each share is an item in the list of parts, and one in that of groups.
+      2 * parts.length,
     );
     if (this.message.length > MAX_ATTEMPT_BYTES || items > MAX_ATTEMPT_ITEMS) {
       return refused('tooLarge', 'The transaction reads and writes too much. Split the work into several.');

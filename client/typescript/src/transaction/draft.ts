@@ -77,13 +77,11 @@ export class Draft extends TrackedReads implements Transaction {
     executing = this;
     try {
       const value = body(this);
-      if (value instanceof Promise) {
-        value.catch(() => {}); // Its next use of the transaction fails, for the reason that is thrown here.
-        throw new TypeError("A transaction's body cannot be async. Await what it needs before the transaction.");
-      }
+      this.#requireFinished(value);
       if (this.misuse) throw this.misuse;
       return this.#isStopped ? undefined : { value };
     } catch (failure) {
+      if (this.misuse) throw this.misuse;
       if (this.#isStopped) return undefined;
       throw failure;
     } finally {
@@ -121,6 +119,17 @@ export class Draft extends TrackedReads implements Transaction {
 
   nameOf(share: number): string | undefined {
     return [...this.writers.values()].find(({ base }) => base.id === share)?.base.name;
+  }
+
+  /** It goes by the value's shape, since `Promise` may have been replaced, and the body may come from another realm. */
+  #requireFinished(value: unknown): void {
+    const shape = value as Partial<PromiseLike<unknown> & { [Symbol.toStringTag]: string }> | null | undefined;
+    if (typeof shape?.then === 'function') {
+      shape.then(undefined, () => {}); // Its next use of the transaction fails, for the reason that is given here.
+      this.misuse = new TypeError("A transaction's body cannot be async. Await what it needs before the transaction.");
+    } else if (['Generator', 'AsyncGenerator'].includes(shape?.[Symbol.toStringTag] ?? '')) {
+      this.misuse = new TypeError("A transaction's body cannot be a generator, as it must be done when it returns.");
+    }
   }
 
   get #isStopped(): boolean {

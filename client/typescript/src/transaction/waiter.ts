@@ -1,3 +1,5 @@
+import { after } from '../connection/moment.js';
+
 /** Lets one async function wait for conditions, up to a deadline. Whoever may have made one true calls `check`. */
 export class Waiter {
   readonly #timer: ReturnType<typeof setTimeout>;
@@ -5,8 +7,7 @@ export class Waiter {
   #waiting: { condition: () => unknown; resume: (isMet: boolean) => void } | undefined;
 
   constructor(deadlineMs: number) {
-    // A longer delay than this would make the timer fire at once.
-    this.#timer = setTimeout(() => this.expire(), Math.min(deadlineMs, 0x7fffffff));
+    this.#timer = after(deadlineMs, () => this.expire());
   }
 
   /** Resolves to false if the deadline comes first. */

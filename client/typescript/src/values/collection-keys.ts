@@ -95,8 +95,6 @@ export function describeKey(key: Key): string {
 
 export function encodeString(key: string): Key {
   if (typeof key !== 'string') throw new TypeError(`The key ${key} is no string.`);
-  // The encoder turns half a surrogate pair into a replacement character, which would make two keys one.
-  if (/\p{Surrogate}/u.test(key)) throw new TypeError(`The key '${key}' is not well-formed Unicode.`);
   return keyOfText(key);
 }
 

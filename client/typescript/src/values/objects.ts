@@ -2,7 +2,7 @@ import { MappingError } from '../errors.js';
 import { type Fields, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
-import { decodeValue, encodeOver, encodeValue, fieldsIn, isNull, isRecord, recordOf } from './values.js';
+import { decodeValue, encodeOver, fieldsIn, isNull, isRecord, recordOf } from './values.js';
 
 /** A value that is no record is stored as the one field with this name. So is a record that has such a field itself. */
 export const PLAIN_FIELD = '';
@@ -27,13 +27,15 @@ export function decodeAt<T>(share: string, key: Key, object: Uint8Array): T {
   }
 }
 
-/** Encodes every field that the record names. Null is encoded as "no such field". */
-export function encodePatch(record: object, start: Fields = new Map()): Uint8Array {
+/** Encodes every field that the record names. Null is encoded as "no such field". If an object is given, each is an edit of its field. */
+export function encodePatch(record: object, start: Fields = new Map(), stored?: Uint8Array): Uint8Array {
   if (!isRecord(record) || PLAIN_FIELD in record) {
     throw new TypeError("An update takes a plain object, and cannot name the field ''. Put the whole value.");
   }
-  for (const [name, value] of Object.entries(record)) {
-    start.set(keyOfText(name), isNull(value) ? NO_BYTES : encodeValue(value));
+  const fields = readFields(stored);
+  for (const [text, value] of Object.entries(record)) {
+    const name = keyOfText(text);
+    start.set(name, isNull(value) ? NO_BYTES : encodeOver(value, fields.get(name)));
   }
   return writeFields(start);
 }

@@ -70,9 +70,21 @@ export const recordOf = (fields: Uint8Array): Uint8Array => new Writer().byte(Ta
 export const fieldsIn = (value: Uint8Array | undefined): Fields | undefined =>
   value?.[0] === Tag.record ? readFields(value.subarray(1)) : undefined;
 
+const isBuilt = (value: unknown): value is Record<string, unknown> => isRecord(value) && !wasRead(value);
+
+function elementsOf(value: unknown): unknown[] {
+  return Array.isArray(value) || value instanceof Set || value instanceof Map ? [...value.values()] : [];
+}
+
+/** Tells whether what `encodeOver` makes of a value can depend on the stored one. */
+export const isEdit = (value: unknown): boolean => isBuilt(value) || elementsOf(value).some(isEdit);
+
 /**
  * Encodes a value as an edit of the stored one. A record that the application built keeps the stored fields that it does
  * not name, also where it is a field of another or a value in a map. Anything else replaces what is stored.
+ *
+ * The elements of a list or set have no identity, so there is no telling which stored one a built record is an edit of. If that
+ * could lose a field, this throws.
  */
 export function encodeOver(value: unknown, stored: Uint8Array | undefined): Uint8Array {
   if (value instanceof Map && stored?.[0] === Tag.map) {
@@ -83,8 +95,15 @@ export function encodeOver(value: unknown, stored: Uint8Array | undefined): Uint
     });
     return writeSorted(new Writer().byte(Tag.map), rows).finish();
   }
+  const lost = stored && !isRecord(value) ? fieldLeftOut([value], stored) : undefined;
+  if (lost !== undefined) {
+    throw new TypeError(
+      `A stored element of a list or set has the field '${lost}', and what takes its place does not. ` +
+        'Copy the element with all its fields, name that field with null, or use overwrite.',
+    );
+  }
   const fields = fieldsIn(stored);
-  if (!fields || !isRecord(value) || wasRead(value) || isAnotherChoice(value, fields)) return encodeValue(value);
+  if (!fields || !isBuilt(value) || isAnotherChoice(value, fields)) return encodeValue(value);
   for (const [text, field] of Object.entries(value)) {
     const name = keyOfText(text);
     if (!isNull(field)) fields.set(name, encodeOver(field, fields.get(name)));
@@ -94,6 +113,33 @@ export function encodeOver(value: unknown, stored: Uint8Array | undefined): Uint
 }
 
 export const isNull = (value: unknown): value is null | undefined => value === null || value === undefined;
+
+/** Returns a field in a stored value that none of the built records names which may stand in its record's place. */
+function fieldLeftOut(successors: readonly unknown[], stored: Uint8Array): string | undefined {
+  const edits = successors.filter(isEdit);
+  if (edits.length === 0) return undefined;
+  const fields = fieldsIn(stored);
+  if (fields) {
+    const records = edits.filter(isBuilt).filter((record) => !isAnotherChoice(record, fields));
+    for (const [key, field] of records.length > 0 ? fields : []) {
+      const name = textOfKey(key);
+      const named = records.filter((record) => Object.hasOwn(record, name)).map((record) => record[name]);
+      const lost = named.length === 0 && field[0] !== Tag.null ? name : fieldLeftOut(named, field);
+      if (lost !== undefined) return lost;
+    }
+  } else if (stored[0] === Tag.list || stored[0] === Tag.set || stored[0] === Tag.map) {
+    const before = new Reader(stored.subarray(1)).all((part) => part.bytes());
+    const after = new Map(edits.flatMap(elementsOf).map((element) => [keyOfBytes(encodeValue(element)), element]));
+    const dropped = before.filter((element) => !after.has(keyOfBytes(element)));
+    for (const element of before) after.delete(keyOfBytes(element));
+    const added = [...after.values()];
+    for (const element of dropped) {
+      const lost = fieldLeftOut(added, element);
+      if (lost !== undefined) return lost;
+    }
+  }
+  return undefined;
+}
 
 function isAnotherChoice(record: Record<string, unknown>, stored: Fields): boolean {
   return TYPE_FIELD in record && !sameBytes(encodeValue(record[TYPE_FIELD]), stored.get(TYPE_FIELD));

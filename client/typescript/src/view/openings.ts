@@ -1,7 +1,8 @@
 import type { Connection } from '../connection/connection.js';
-import { Moment } from '../connection/moment.js';
+import { after, Moment } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { RefusedError } from '../errors.js';
+import { requireWellFormed } from '../kernel/keys.js';
 import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -49,6 +50,7 @@ export class Openings {
   /** Resolves once all the shares are in the latest snapshot. The time in which frames are arriving does not count. */
   open(names: readonly string[], create: boolean, timeoutMs: number): Promise<ShareIdentity[]> {
     return new Promise((resolve, reject) => {
+      names.forEach(requireWellFormed);
       const end = (result: Error | ShareIdentity[]) => {
         clearTimeout(timer);
         if (!this.#waiting.delete(opening)) return;
@@ -60,10 +62,10 @@ export class Openings {
       const [began, downloadsBeforeMs] = [new Moment(), this.#downloadsMs];
       const expire = () => {
         const leftMs = timeoutMs - began.elapsedMs() + this.#downloadsMs - downloadsBeforeMs;
-        if (leftMs >= 1) timer = setTimeout(expire, this.#downloadBegan ? timeoutMs : leftMs);
+        if (leftMs >= 1) timer = after(this.#downloadBegan ? timeoutMs : leftMs, expire);
         else end(this.connection.timeoutError(`Opening '${names.join("', '")}'`));
       };
-      let timer = setTimeout(expire, timeoutMs);
+      let timer = after(timeoutMs, expire);
       this.#waiting.add(opening);
       this.#advance(opening);
     });

@@ -18,17 +18,17 @@ export class Listeners {
     queueMicrotask(() => {
       this.#isDue = false;
       for (const callback of [...this.#callbacks]) {
-        if (this.#callbacks.has(callback)) runGuarded(callback);
+        if (this.#callbacks.has(callback)) runGuarded(callback, 'A Hawser watcher failed. It stays subscribed.');
       }
     });
   }
 }
 
 /** An uncaught exception would end a Node process, and with it the transactions that wait for their outcomes. */
-function runGuarded(callback: () => void): void {
+export function runGuarded(callback: () => void, complaint: string): void {
   try {
     callback();
   } catch (failure) {
-    console.error('A Hawser watcher failed. It stays subscribed.', failure);
+    console.error(complaint, failure);
   }
 }

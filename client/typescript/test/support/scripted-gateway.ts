@@ -34,10 +34,10 @@ export class ScriptedGateway {
   #listeners = new Map<string, (event: { data: unknown }) => void>();
 
   /** Connects a process that has the empty shares `yard` (1) and `ship` (2) open at time 100. */
-  static async start() {
+  static async start(addresses = ['gateway:1']) {
     vi.useFakeTimers();
     const gateway = new ScriptedGateway();
-    const connecting = Hawser.connect('gateway:1', { openSocket: () => gateway.#accept() });
+    const connecting = Hawser.connect(addresses, { openSocket: () => gateway.#accept() });
     await gateway.welcome();
     const hawser = await connecting;
     onTestFinished(() => {

@@ -1,0 +1,13 @@
+# A commit of the largest size ends every session, in TypeScript
+
+Reports: T12. Harm: broken promise. State: fixed.
+
+**How it showed.** A commit of 250,000 writes made 29 sessions in 15 s, and ended as unknown.
+
+**Cause.** The client did not count the lists of parts and of groups among a packet's items.
+
+**Fix.** Each share counts as two items, as in Java, and a commit beyond the limit is refused as `tooLarge`. A request for a turn is capped likewise.
+
+**Cost.** The limit is two items lower for each share of the commit.
+
+**Test.** `transactions.test.ts`, "a transaction with more items than a gateway takes is refused", which failed before the fix. Its first reproduction is gone.

@@ -1,0 +1,13 @@
+# A put erases a confirmed nested field, in TypeScript
+
+Reports: K3. Harm: lost data. State: fixed.
+
+**How it showed.** A newer program stored `cargo.hazard`. An older one, whose snapshot lacked that commit, put an edit of `cargo.kg`, and the hazard was gone.
+
+**Cause.** `putObject` read the key only if the snapshot showed something nested to keep.
+
+**Fix.** It reads the key whenever the new value has a nested record that was built, whatever the snapshot shows. Flat records stay blind.
+
+**Cost.** Such puts can now conflict, and run again.
+
+**Test.** `edits.test.ts`, "a put keeps a nested field that is stored after its snapshot", which failed before the fix. The report had no reproduction for TypeScript.
