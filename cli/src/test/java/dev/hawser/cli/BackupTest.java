@@ -3,9 +3,12 @@ package dev.hawser.cli;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
+import dev.hawser.Outcome;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.Ref;
 import dev.hawser.RefusedException;
@@ -37,6 +40,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -364,6 +368,63 @@ class BackupTest {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
             assertThat(Tellers.audit(restored.connect())).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
+    void aRestoreThatWasPausedWritesNothingOnceAnotherHasOpenedTheCluster() throws OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            SharedMap<String, String> yard = hawser.create("yard").map("slots", String.class);
+            hawser.run(tx -> yard.put(tx, "A-12", "MSKU1"));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            Hawser client = restored.connect();
+            Hawser application = restored.connect();
+            Hawser paused = spying(client, call -> {
+                if (call.equals("transactAsync")) {
+                    hawser("restore", "-c", restored.addresses(), file).succeeded();
+                    SharedMap<String, String> yard = application.open("yard").map("slots", String.class);
+                    assertThat(application
+                                    .runAsync(tx -> yard.delete(tx, "A-12"))
+                                    .join())
+                            .isInstanceOf(Outcome.Committed.class);
+                }
+            });
+
+            Throwable ending = catchThrowable(() -> Restorer.restore(file, () -> paused));
+
+            Map<String, String> slots =
+                    application.transact(application.open("yard").map("slots", String.class)::entries);
+            assertThat(slots).isEmpty();
+            assertThat(ending).isInstanceOf(IllegalStateException.class).hasStackTraceContaining("has been restored");
+        }
+    }
+
+    @Test
+    void aClusterThatAwaitsItsRestoreResolvesNothingAndAfterItKnowsThatLaterIdsAreNotItsOwn()
+            throws OutcomeUnknownException {
+        TransactionId inTheBackup;
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            SharedCounter visits = hawser.create("office").counter("visits");
+            inTheBackup = hawser.newTransactionId();
+            hawser.run(TransactionOptions.DEFAULT.withId(inTheBackup), tx -> visits.add(tx, 1));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        var halfADayLater = new TransactionId(
+                inTheBackup.owner(), inTheBackup.origin(), inTheBackup.birth() + Micros.of(Duration.ofHours(12)));
+        var asYoungAsTheNewCluster = new TransactionId(inTheBackup.owner(), inTheBackup.origin(), 1);
+
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            Hawser early = restored.builder().deadline(Duration.ofSeconds(2)).connect();
+            Resolution beforeTheRestore = early.resolve(asYoungAsTheNewCluster);
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            assertAll(
+                    () -> assertThat(beforeTheRestore).isInstanceOf(Resolution.Unknown.class),
+                    () -> assertThat(restored.connect().resolve(halfADayLater)).isInstanceOf(Resolution.Expired.class));
         }
     }
 

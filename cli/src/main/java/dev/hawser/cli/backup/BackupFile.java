@@ -3,6 +3,10 @@ package dev.hawser.cli.backup;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Write;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -11,6 +15,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -37,6 +42,8 @@ public final class BackupFile implements Closeable {
     private final CRC32C checksum = new CRC32C();
     private final Manifest manifest;
     private long objectsRead;
+    private int lastShare = -1;
+    private Key lastKey = Key.EMPTY;
 
     private BackupFile(Path path, DataInputStream in) throws IOException {
         this.path = path;
@@ -52,7 +59,7 @@ public final class BackupFile implements Closeable {
         manifest = readRecord(record -> Manifest.read(record, format));
     }
 
-    /** Reads all of a backup, and fails unless it is whole. */
+    /** Reads all of a backup, and fails unless it is whole and can be restored. */
     public static Manifest verify(Path path) throws IOException {
         try (BackupFile file = open(path)) {
             while (file.nextBlock() != null) {
@@ -84,7 +91,28 @@ public final class BackupFile implements Closeable {
                 || block.share() >= manifest.shares().size()) {
             throw damaged("it holds more than its manifest says");
         }
+        checkRestorable(block);
         return block;
+    }
+
+    /** Applies the rules that the restore's commits must keep, so that nobody learns of a breach on the day of the restore. */
+    private void checkRestorable(Block block) throws IOException {
+        try {
+            for (Change.Put object : block.objects()) {
+                ByteReader.require(
+                        block.share() > lastShare
+                                || (block.share() == lastShare && object.key().compareTo(lastKey) > 0),
+                        "its objects are out of order");
+                lastShare = block.share();
+                lastKey = object.key();
+            }
+            new Part(block.share(), List.of(), List.of(), List.<Write>copyOf(block.objects())).check();
+        } catch (MalformedException breach) {
+            throw new IOException(
+                    "%s cannot be restored, because of the share '%s': %s"
+                            .formatted(path, manifest.shares().get(block.share()), breach.getMessage()),
+                    breach);
+        }
     }
 
     @Override

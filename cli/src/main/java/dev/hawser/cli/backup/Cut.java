@@ -122,7 +122,7 @@ public final class Cut {
                 && snapshot.reader(share.name()).base().generation() == share.generation();
     }
 
-    /** Writes the cut to a new file, which gets its name only once it is whole and durable. */
+    /** Writes the cut to a new file, which gets its name only once it is durable and has passed its check. */
     public Manifest writeTo(Path path) throws IOException {
         Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
         Path partial = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
@@ -136,6 +136,7 @@ public final class Cut {
                 out.flush();
                 channel.force(true);
             }
+            BackupFile.verify(partial);
             Files.move(partial, path);
             try (FileChannel channel = FileChannel.open(folder)) {
                 channel.force(true);

@@ -13,10 +13,13 @@ import dev.hawser.server.directory.Provenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -28,30 +31,40 @@ public final class Restorer {
             TransactionOptions.labelled("restore").untilDurable();
 
     /**
-     * How far above the backup's time the new cluster's starts. Queues are ordered by commit time, so it cannot be
-     * below. And no gateway takes an id born more than an hour ahead of it, so every id that the backup may hold the
-     * commit of is born below the new cluster's time, and can be told from the new cluster's own.
+     * How far the new cluster's time starts above that which the old one would have reached by now. Queues are ordered by commit time, so it
+     * cannot be below the backup's. And every id of the old cluster must be born below it, to be told from the new cluster's own. That goes
+     * for ids from after the backup too, so this leaves room for clocks that disagree.
      */
-    private static final long HEAD_START_MICROS = Micros.of(Duration.ofHours(2));
+    private static final Duration HEAD_START = Duration.ofDays(30);
+
+    /** A greater age is taken for a wrong clock. */
+    private static final Duration MAX_AGE = Duration.ofDays(3 * 365);
 
     private final Hawser hawser;
+    private final String order;
     private final Deque<CompletableFuture<Outcome<Boolean>>> inFlight = new ArrayDeque<>();
 
-    private Restorer(Hawser hawser) {
+    private Restorer(Hawser hawser, String order) {
+        this.order = order;
         this.hawser = hawser;
     }
 
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
     public static Manifest restore(Path path, Supplier<Hawser> connect) throws IOException {
         Manifest manifest = BackupFile.verify(path);
-        String order = Json.write(Order.forBackup(manifest.id(), manifest.time() + HEAD_START_MICROS));
+        String order = Json.write(Order.forBackup(manifest.id(), startTimeFor(manifest)));
         try (Hawser hawser = connect.get();
                 BackupFile file = BackupFile.open(path)) {
             hawser.admin("begin-restore", order);
-            new Restorer(hawser).copy(manifest, file);
+            new Restorer(hawser, order).copy(manifest, file);
             hawser.admin("finish-restore", order);
         }
         return manifest;
+    }
+
+    private static long startTimeFor(Manifest manifest) {
+        long ageMillis = Duration.between(manifest.takenAt(), Instant.now()).toMillis();
+        return manifest.time() + Micros.of(HEAD_START.plusMillis(Math.max(0, Math.min(ageMillis, MAX_AGE.toMillis()))));
     }
 
     private void copy(Manifest manifest, BackupFile file) throws IOException {
@@ -79,6 +92,9 @@ public final class Restorer {
             writer.dependOn(block.range());
             boolean missing = writer.pages().firstIn(block.range()) == null;
             if (missing) {
+                // Another run may have opened the cluster, and an application emptied the range. Then this is refused.
+                // If it is not, the snapshot is from before the opening.
+                hawser.admin("begin-restore", order);
                 block.objects().forEach(writer::write);
             }
             return missing;
@@ -87,7 +103,16 @@ public final class Restorer {
 
     private void awaitInFlight(int most) {
         while (inFlight.size() > most) {
-            Outcome<Boolean> outcome = inFlight.remove().join();
+            Outcome<Boolean> outcome;
+            try {
+                outcome = inFlight.remove().join();
+            } catch (CompletionException failed) {
+                throw new IllegalStateException(
+                        "The restore was stopped: "
+                                + Objects.requireNonNullElse(failed.getCause(), failed)
+                                        .getMessage(),
+                        failed);
+            }
             if (!(outcome instanceof Outcome.Committed)) {
                 throw new IllegalStateException("The restore was interrupted: " + outcome + ". Run it again to go on.");
             }

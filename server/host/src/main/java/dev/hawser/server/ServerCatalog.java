@@ -10,6 +10,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
@@ -21,6 +22,7 @@ import dev.hawser.server.placement.Control;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -178,8 +180,10 @@ final class ServerCatalog implements Catalog {
             control.client()
                     .fence(
                             id.birth(),
-                            answer.after(directory ->
-                                    answer.accept(directory.layout().groupCount())));
+                            onceServing(
+                                    answer,
+                                    directory ->
+                                            answer.accept(directory.layout().groupCount())));
         } else if (control.loop().nowMicros() < deadlineMicros) {
             control.loop()
                     .schedule(
@@ -187,8 +191,21 @@ final class ServerCatalog implements Catalog {
                             () -> fenceOnceBorn(id, deadlineMicros, answer));
         } else {
             // The answer of the directory's leader brings the time, and without one this server cannot judge.
-            control.client().fence(0, answer.after(directory -> answer.fail(whyNotBorn(id))));
+            control.client().fence(0, onceServing(answer, directory -> answer.fail(whyNotBorn(id))));
         }
+    }
+
+    /** Until its restore has finished, a cluster cannot tell its own ids from those whose commits the backup holds. */
+    private static Answer<Directory> onceServing(Answer<Integer> answer, Consumer<Directory> next) {
+        return answer.after(directory -> {
+            try {
+                directory.provenance().admit(false);
+            } catch (Refusal refusal) {
+                answer.fail(refusal.problem());
+                return;
+            }
+            next.accept(directory);
+        });
     }
 
     private Problem whyNotBorn(TxId id) {

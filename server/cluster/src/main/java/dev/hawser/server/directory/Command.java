@@ -197,7 +197,10 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Closes an unused cluster to all but the process that restores a backup, and moves its time past the backup's. */
+    /**
+     * Closes an unused cluster to all but the process that restores a backup, and moves its time past the backup's. While that backup is
+     * being restored it changes nothing, and afterwards it is refused. So the process also uses it to ask whether it may still write.
+     */
     record BeginRestore(long backup, long time) implements Command {
         /** Over 30,000 years, and still far from overflow. */
         private static final long MAX_TIME = 1L << 60;
@@ -208,10 +211,13 @@ public sealed interface Command extends Message {
             var restoring = new Provenance(Phase.RESTORING, backup, time);
             Refusal.unless(time < MAX_TIME, "no backup has the time %d", time);
             Refusal.unless(backup != 0, "no backup has the number 0");
+            Provenance before = directory.provenance();
+            if (before.phase() == Phase.RESTORING && before.backup() == backup) {
+                return state;
+            }
             Refusal.unless(
-                    directory.shares().highestId() == 0
-                            || directory.provenance().equals(restoring),
-                    "this cluster already has shares; make a new one with 'hawser init --for-restore'");
+                    directory.shares().highestId() == 0 && before.backup() == 0,
+                    "this cluster already has shares, or has been restored; make a new one with 'hawser init --for-restore'");
             return state.with(directory.with(restoring));
         }
 

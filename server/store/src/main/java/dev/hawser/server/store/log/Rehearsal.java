@@ -74,6 +74,13 @@ public final class Rehearsal {
         if ((places > 0 || patches > FEW_PATCHES) && rehearsedBytes + fedBytes > MAX_BATCH_BYTES) {
             return new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
         }
+        for (int i = 0; patches > 0 && i < attempt.parts().size(); i++) {
+            Part part = attempt.parts().get(i);
+            Key key = Growth.patchPastLimitInAnOrder(shares.apply(part.share()), part, attempt.snapshot());
+            if (key != null) {
+                return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), key);
+            }
+        }
         return (growthForbidden && mayGrow)
                         || places > 1
                         || patches > FEW_PATCHES

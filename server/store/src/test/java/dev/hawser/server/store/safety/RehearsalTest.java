@@ -10,6 +10,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.ListOrder;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
@@ -85,6 +86,37 @@ class RehearsalTest {
         assertDenied(group.commit(group.attempt(patch)), Denial.Reason.OBJECT_TOO_LARGE);
 
         assertThat(group.state().share(SHARE).objectAt(BIG)).isEqualTo(cargo);
+    }
+
+    @Test
+    void aPatchCannotTakeWhatAPlaceHasJustMadePastTheLimit() {
+        var place = new Write.Place(LIST, BIG, Write.Where.LAST, Key.EMPTY, false);
+        var patch =
+                new Change.Patch(new ListOrder(LIST).keyOf(BIG), Fields.of("p", new byte[Fields.MAX_OBJECT_BYTES - 5]));
+
+        assertDenied(group.commit(group.attempt(place, patch)), Denial.Reason.OBJECT_TOO_LARGE);
+    }
+
+    @Test
+    void aPatchCannotTakeWhatAnAppendHasJustMadePastTheLimit() {
+        var append = new Write.Append(LIST, Fields.of("cargo", new byte[600_000]));
+        // The script's first commit has the time 11, and its id is born at 1.
+        Key guessed = LIST.plusLong(11).plus(new TxId(0, 1, 1).sortable()).plus(new byte[Integer.BYTES]);
+        var patch = new Change.Patch(guessed, Fields.of("papers", new byte[600_000]));
+
+        assertDenied(group.commit(group.attempt(append, patch)), Denial.Reason.OBJECT_TOO_LARGE);
+    }
+
+    @Test
+    void anAppendThatLandsElsewhereThanInTheRehearsalHidesNoLargeObject() {
+        Key rehearsed =
+                LIST.plusLong(Long.MAX_VALUE).plus(new TxId(0, 1, 2).sortable()).plus(new byte[Integer.BYTES]);
+        group.commit(group.attempt(new Change.Put(rehearsed, Fields.of("cargo", new byte[600_000]))));
+        var patch = new Change.Patch(rehearsed, Fields.of("papers", new byte[600_000]));
+
+        assertDenied(
+                group.commit(group.attempt(new Write.Append(LIST, Fields.NONE), patch)),
+                Denial.Reason.OBJECT_TOO_LARGE);
     }
 
     @Test
