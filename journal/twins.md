@@ -20,4 +20,4 @@ If nobody answers within 2 s the newcomer takes over, and the earlier run's conn
 A restart costs each peer one more connection, and 2 s at most if the old address swallows packets. The commit path reads one more volatile field for each message.
 
 **What remains.** Each peer decides alone. Twins on two sides of a partition are noticed only when some server hears both, and a cluster of one server notices nothing. Two peers can
-also each prefer another twin, which ends both. That costs a server, but no data. The mesh of the simulation has no twins, so this is tested on real sockets only (`NettyMeshTest`, `TwinServerTest`, and the drill).
+also each prefer another twin, which ends both. That costs a server, but no data, since [the groups' logs count only one run of a server](bugs/a-replaced-run-wakes-and-counts.md). The mesh of the simulation has no twins, so its part is tested on real sockets only (`NettyMeshTest`, `TwinServerTest`, and the drill).

@@ -26,6 +26,11 @@ class StormTest {
         runSeeds(seed -> new Storm(seed).withKeepAliveLoops());
     }
 
+    @Test
+    void noConfirmedCommandIsLostWhileAServerRunsBesideItsStandIn() {
+        runSeeds(seed -> (seed % 2 == 0 ? new Storm(seed) : new Storm(seed).focused()).withTwins());
+    }
+
     private static void runSeeds(LongFunction<Storm> storms) {
         long first = Long.getLong("storm.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))

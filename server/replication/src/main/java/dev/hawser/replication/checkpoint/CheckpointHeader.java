@@ -2,6 +2,8 @@ package dev.hawser.replication.checkpoint;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Admissions;
+import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
 import java.io.IOException;
@@ -12,14 +14,27 @@ import java.io.IOException;
  * @param last the last entry that it includes
  * @param membersIndex the entry that set the members, or 0 for the founders
  */
-public record CheckpointHeader(int group, Position last, long membersIndex, Members members) {
+public record CheckpointHeader(int group, Position last, long membersIndex, Members members, Admissions admissions) {
     private static final String MAGIC = "hawser checkpoint";
     private static final int VERSION = 1;
+
+    /** Returns the header of a log in which no replica has rejoined. */
+    public CheckpointHeader(int group, Position last, long membersIndex, Members members) {
+        this(group, last, membersIndex, members, Admissions.NONE);
+    }
+
+    /** Returns the header of a checkpoint that includes the next entry too. */
+    public CheckpointHeader after(Entry entry) {
+        return entry.operation() instanceof Members changed
+                ? new CheckpointHeader(group, entry.position(), entry.index(), changed, admissions)
+                : new CheckpointHeader(group, entry.position(), membersIndex, members, admissions.after(entry));
+    }
 
     byte[] encode() {
         var out = new ByteWriter().writeString(MAGIC).writeVarint(VERSION).writeVarint(group);
         last.write(out);
         members.write(out.writeVarint(membersIndex));
+        admissions.write(out);
         return out.toArray();
     }
 
@@ -31,7 +46,8 @@ public record CheckpointHeader(int group, Position last, long membersIndex, Memb
             throw new IOException(
                     "A checkpoint has format version " + version + ", which this release of Hawser cannot read.");
         }
-        var header = new CheckpointHeader(in.readInt(), Position.read(in), in.readVarint(), Members.read(in));
+        var header = new CheckpointHeader(
+                in.readInt(), Position.read(in), in.readVarint(), Members.read(in), Admissions.read(in));
         in.expectEnd();
         return header;
     }

@@ -14,7 +14,8 @@ public record Entry(int term, long index, Operation operation) {
         NOOP,
         PART,
         LAST_PART,
-        MEMBERS
+        MEMBERS,
+        ADMIT
     }
 
     public Position position() {
@@ -46,6 +47,8 @@ public record Entry(int term, long index, Operation operation) {
                 out.writeEnum(part.last() ? Kind.LAST_PART : Kind.PART).writeBytes(part.bytes());
             } else if (entry.operation instanceof Members members) {
                 members.write(out.writeEnum(Kind.MEMBERS));
+            } else if (entry.operation instanceof Operation.Admit admit) {
+                out.writeEnum(Kind.ADMIT).writeInts(admit.servers());
             } else {
                 out.writeEnum(Kind.NOOP);
             }
@@ -76,6 +79,7 @@ public record Entry(int term, long index, Operation operation) {
             case PART -> new Operation.Part(in.readBytes(), false);
             case LAST_PART -> new Operation.Part(in.readBytes(), true);
             case MEMBERS -> Members.read(in);
+            case ADMIT -> new Operation.Admit(in.readList(ByteReader::readInt));
         };
     }
 }

@@ -10,10 +10,16 @@ import java.util.List;
  * A message with what its sender was when it made it.
  *
  * @param incarnation a random number that the replica drew when it started
- * @param rejoining whether the replica may have forgotten what it promised before it started
- * @param incomplete whether it knows that it has, because it dropped damaged data or started with an empty disk
+ * @param admittedIndex the entry that admitted this incarnation, or {@link #REJOINING}, or {@link #FORCED}
+ * @param incomplete whether it knows that it lacks data, because it dropped damaged data or started with an empty disk
  */
-public record Envelope(int term, long incarnation, boolean rejoining, boolean incomplete, Message message) {
+public record Envelope(int term, long incarnation, long admittedIndex, boolean incomplete, Message message) {
+    /** The replica may have forgotten what it promised before it started. */
+    public static final long REJOINING = 0;
+
+    /** No entry has admitted the replica yet, but it counts on an operator's order. */
+    public static final long FORCED = 1L << 60;
+
     private static final int MAX_TERM = 1 << 30;
 
     private enum Kind {
@@ -29,12 +35,21 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
         OFFER,
         FETCH,
         PIECE,
-        SPOILED
+        SPOILED,
+        REPLACED
+    }
+
+    public boolean rejoining() {
+        return admittedIndex == REJOINING;
+    }
+
+    public boolean admitted() {
+        return admittedIndex != REJOINING && admittedIndex != FORCED;
     }
 
     public byte[] encode() {
         var out = new ByteWriter(64 + bulkBytes());
-        out.writeVarint(term).writeLong(incarnation).writeBoolean(rejoining).writeBoolean(incomplete);
+        out.writeVarint(term).writeLong(incarnation).writeVarint(admittedIndex).writeBoolean(incomplete);
         if (message instanceof Message.Append append) {
             append.previous().write(out.writeEnum(Kind.APPEND).writeVarint(append.sequence()));
             Entry.writeAll(append.entries(), out.writeVarint(append.commitIndex()));
@@ -61,6 +76,8 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
             takeOver.last().write(out.writeEnum(Kind.TAKE_OVER));
         } else if (message instanceof Message.Readmit readmit) {
             out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
+        } else if (message instanceof Message.Replaced replaced) {
+            out.writeEnum(Kind.REPLACED).writeLong(replaced.incarnation());
         } else if (message instanceof Message.Offer offer) {
             writeBeat(offer.beat(), out.writeEnum(Kind.OFFER));
             offer.last().write(out);
@@ -92,7 +109,8 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
     public static Envelope decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         int term = readTerm(in);
-        var envelope = new Envelope(term, in.readLong(), in.readBoolean(), in.readBoolean(), readMessage(in, term));
+        var envelope =
+                new Envelope(term, in.readLong(), Position.readIndex(in), in.readBoolean(), readMessage(in, term));
         in.expectEnd();
         return envelope;
     }
@@ -109,6 +127,7 @@ public record Envelope(int term, long incarnation, boolean rejoining, boolean in
             case VOTE -> new Message.Vote(in.readLong(), readTerm(in), in.readBoolean());
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
+            case REPLACED -> new Message.Replaced(in.readLong());
             case OFFER -> new Message.Offer(readBeat(in), Position.read(in), in.readVarint(), Position.readIndex(in));
             case FETCH -> new Message.Fetch(Position.readIndex(in), in.readVarint(), in.readInt());
             case PIECE -> new Message.Piece(Position.readIndex(in), in.readVarint(), in.readBytes());

@@ -49,6 +49,9 @@ public sealed interface Message {
     /** Lets one incarnation of a rejoining replica vote again, once it has applied the entry. */
     record Readmit(long incarnation, long index) implements Message {}
 
+    /** Tells an incarnation that the log has admitted a later one of its server, so that it must rejoin. */
+    record Replaced(long incarnation) implements Message {}
+
     /** Takes the place of an {@link Append} when the entries that a follower needs are gone. */
     record Offer(Beat beat, Position last, long sizeBytes, long commitIndex) implements Message {}
 

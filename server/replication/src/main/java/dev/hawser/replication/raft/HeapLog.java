@@ -3,8 +3,8 @@ package dev.hawser.replication.raft;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.replication.checkpoint.CheckpointHeader;
+import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Entry;
-import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +18,7 @@ public final class HeapLog {
     private final int capacity;
     private final List<Entry> entries;
     private CheckpointHeader base;
+    private Admissions admissions;
 
     /** What the first entry follows. */
     private Position start;
@@ -27,6 +28,12 @@ public final class HeapLog {
         this.start = base.last();
         this.entries = new ArrayList<>(entries);
         this.capacity = capacity;
+        this.admissions = headerAt(last().index()).admissions();
+    }
+
+    /** Returns the admissions by all entries, committed or not. */
+    public Admissions admissions() {
+        return admissions;
     }
 
     public Position last() {
@@ -88,9 +95,7 @@ public final class HeapLog {
     CheckpointHeader headerAt(long index) {
         CheckpointHeader header = base;
         for (Entry entry : entries.subList(countUpTo(base.last().index()), countUpTo(index))) {
-            header = entry.operation() instanceof Members members
-                    ? new CheckpointHeader(base.group(), entry.position(), entry.index(), members)
-                    : new CheckpointHeader(base.group(), entry.position(), header.membersIndex(), header.members());
+            header = header.after(entry);
         }
         return header;
     }
@@ -98,10 +103,12 @@ public final class HeapLog {
     void append(Entry entry) {
         invariant(entry.index() == last().index() + 1, "entry %s is stored after %s", entry.index(), last().index());
         entries.add(entry);
+        admissions = admissions.after(entry);
     }
 
     void truncateFrom(long index) {
         entries.subList(countUpTo(index - 1), entries.size()).clear();
+        admissions = headerAt(last().index()).admissions();
     }
 
     private int countUpTo(long index) {

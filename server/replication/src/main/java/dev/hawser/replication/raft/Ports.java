@@ -43,6 +43,7 @@ final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMa
     private long timerMillis;
     private long clockMillis;
     private long commitIndex;
+    private Operation opening = new Operation.Noop();
 
     record Sent(int to, RaftMessage message) {}
 
@@ -61,6 +62,10 @@ final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMa
     /** Returns the last command or no-op that the library has committed. */
     long commitIndex() {
         return commitIndex;
+    }
+
+    void openWith(Operation operation) {
+        opening = operation;
     }
 
     void advance(long timersByMillis, long clockByMillis) {
@@ -141,7 +146,7 @@ final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMa
 
     @Override
     public Object getNewTermOperation() {
-        return Model.pack(new Operation.Noop());
+        return Model.pack(opening);
     }
 
     @Override

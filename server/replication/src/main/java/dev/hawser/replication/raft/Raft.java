@@ -271,6 +271,11 @@ public final class Raft {
         return new Message.Vote(request.round(), answer.getTerm(), answer.isGranted());
     }
 
+    /** Sets the first entry of the term that this node may be about to win. */
+    public void openWith(Operation operation) {
+        ports.openWith(operation);
+    }
+
     public void onVote(int voter, Ballot ballot, Message.Vote vote) {
         node.handle(
                 ballot == Ballot.POLL

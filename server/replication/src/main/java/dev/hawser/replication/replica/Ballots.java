@@ -29,7 +29,8 @@ final class Ballots {
     private final Members members;
     private final boolean candidateIsRejoining;
     private final Map<Integer, Long> knownIncarnations;
-    private final Map<Integer, Long> incarnations = new TreeMap<>();
+    private final Map<Integer, Long> rejoining = new TreeMap<>();
+    private final Set<Integer> witnesses = new TreeSet<>();
     private final Map<Integer, Message.Vote> votes = new TreeMap<>();
     private final Set<Integer> incomplete = new TreeSet<>();
 
@@ -41,7 +42,7 @@ final class Ballots {
         this.members = members;
         this.knownIncarnations = new TreeMap<>(knownIncarnations);
         this.candidateIsRejoining = candidate.isRejoining();
-        note(candidate.self, candidate.incarnation, candidate.log.isIncomplete());
+        note(candidate.self, candidate.incarnation(), candidateIsRejoining, candidate.log.isIncomplete());
     }
 
     long round() {
@@ -68,7 +69,7 @@ final class Ballots {
         if (!members.voters().contains(voter) || (envelope.rejoining() && !startedInTime)) {
             return Map.of();
         }
-        note(voter, envelope.incarnation(), envelope.incomplete());
+        note(voter, envelope.incarnation(), envelope.rejoining(), envelope.incomplete());
         votes.put(voter, vote);
         if (isUnanimous()) {
             return votes;
@@ -81,20 +82,25 @@ final class Ballots {
         return incomplete.size() >= members.majority() ? incomplete : Set.of();
     }
 
-    /** Returns each voter's incarnation if all of them voted, and otherwise nothing. */
-    Map<Integer, Long> unanimousIncarnations() {
-        return isUnanimous() ? incarnations : new TreeMap<>();
+    Electors electors() {
+        return isUnanimous() && !rejoining.isEmpty() ? new Electors(rejoining, witnesses) : Electors.NONE;
     }
 
-    private void note(int voter, long incarnation, boolean isIncomplete) {
-        incarnations.put(voter, incarnation);
+    private void note(int voter, long incarnation, boolean isRejoining, boolean isIncomplete) {
+        if (isRejoining) {
+            rejoining.put(voter, incarnation);
+            witnesses.remove(voter);
+        } else {
+            witnesses.add(voter);
+            rejoining.remove(voter);
+        }
         if (isIncomplete) {
             incomplete.add(voter);
         }
     }
 
     private boolean isUnanimous() {
-        return incarnations.size() == members.voters().size()
+        return rejoining.size() + witnesses.size() == members.voters().size()
                 && incompleteMajority().isEmpty();
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.replication.replica;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
@@ -21,9 +22,9 @@ final class Context {
     final Mesh mesh;
     final GroupLog log;
     final GuardedDisk disk;
-    final long incarnation;
 
-    private boolean rejoining = true;
+    private long incarnation;
+    private long admittedIndex = Envelope.REJOINING;
     private boolean completing;
     private boolean startedEmpty;
     private long listenedMicros;
@@ -45,7 +46,40 @@ final class Context {
 
     /** Tells whether the replica may have forgotten votes and entries, as any that has just started may. */
     boolean isRejoining() {
-        return rejoining;
+        return admittedIndex == Envelope.REJOINING;
+    }
+
+    /** Tells whether it votes only on an operator's order. That ends when its group admits it. */
+    boolean isForced() {
+        return admittedIndex == Envelope.FORCED;
+    }
+
+    boolean isAdmitted() {
+        return !isRejoining() && !isForced();
+    }
+
+    long incarnation() {
+        return incarnation;
+    }
+
+    /** Tells whether these admissions have a later run of this server than this one. */
+    boolean isReplacedIn(Admissions admissions) {
+        return !isRejoining() && admissions.isReplaced(self, admittedIndex);
+    }
+
+    /** Becomes a new incarnation, as after a restart: it knows nothing of what its replacement has promised. */
+    void startOver() {
+        incarnation = loop.random().nextLong();
+        admittedIndex = Envelope.REJOINING;
+    }
+
+    /** Tells whether a message is from a run that these admissions have replaced, and if so lets that run know. */
+    boolean turnsAway(int from, Envelope envelope, Admissions admissions) {
+        boolean replaced = envelope.admitted() && admissions.isReplaced(from, envelope.admittedIndex());
+        if (replaced) {
+            send(from, new Message.Replaced(envelope.incarnation()));
+        }
+        return replaced;
     }
 
     /** Notes durably that this replica lacks whatever an earlier disk held, and then runs the step. */
@@ -59,14 +93,14 @@ final class Context {
         return log.isIncomplete() && !startedEmpty;
     }
 
-    /** Lets the replica vote, now that it holds all that it may have lost. */
-    void readmit() {
-        if (!log.isIncomplete()) {
-            rejoining = false;
+    /** Lets the replica vote, now that it holds all that it may have lost. The caller repeats it until it is admitted. */
+    void readmit(long index) {
+        if (!completing && !log.isIncomplete()) {
+            admittedIndex = index;
         } else if (!completing) {
             // A replica that is seen to have recovered must not be incomplete again after a crash.
             completing = true;
-            log.markComplete(() -> post(() -> rejoining = false));
+            log.markComplete(() -> post(() -> completing = false));
         }
     }
 
@@ -77,7 +111,9 @@ final class Context {
     }
 
     void force() {
-        rejoining = false;
+        if (isRejoining()) {
+            admittedIndex = Envelope.FORCED;
+        }
     }
 
     /** Returns the time that this replica has been able to listen. Its own pauses are not the others' silence. */
@@ -136,10 +172,10 @@ final class Context {
     /** Returns a way to send from any loop, as the replica is now. */
     Consumer<Message> sender(int to) {
         int term = log.state().term();
-        boolean wasRejoining = rejoining;
+        long run = incarnation;
+        long admitted = admittedIndex;
         boolean incomplete = log.isIncomplete();
         var mailbox = new Mailbox(to, Mailbox.Kind.RAFT, group);
-        return message ->
-                mesh.send(mailbox, new Envelope(term, incarnation, wasRejoining, incomplete, message).encode());
+        return message -> mesh.send(mailbox, new Envelope(term, run, admitted, incomplete, message).encode());
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.replication.replica;
 
 import dev.hawser.replication.log.Members;
+import dev.hawser.replication.log.Operation;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
@@ -8,7 +9,9 @@ import dev.hawser.replication.message.Message.Ballot;
 import dev.hawser.replication.raft.Raft;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,14 +84,12 @@ final class Election {
         }
     }
 
-    /** Ends the round that this replica has won, and returns each voter's incarnation if all of them voted. */
-    Map<Integer, Long> onWon() {
+    /** Ends the round that this replica has won. */
+    Electors onWon() {
         Ballots won = ballots;
         ballots = null;
         lostInARow = 0;
-        return won != null && won.ballot() != Ballot.POLL && won.term() == raft.term()
-                ? won.unanimousIncarnations()
-                : new TreeMap<>();
+        return won != null && won.ballot() != Ballot.POLL && won.term() == raft.term() ? won.electors() : Electors.NONE;
     }
 
     void onStepDown() {
@@ -107,6 +108,8 @@ final class Election {
         if (raft.knowsNoMembers()) {
             raft.restart(raft.term(), true);
         }
+        // A sole voter wins without any message.
+        prepareOpening(Electors.NONE);
         raft.runDueTimers();
     }
 
@@ -160,7 +163,12 @@ final class Election {
             return;
         }
         if (vote.granted()) {
-            round.admit(voter, envelope, vote).forEach((from, admitted) -> raft.onVote(from, round.ballot(), admitted));
+            if (context.turnsAway(voter, envelope, raft.log().admissions())) {
+                return;
+            }
+            Map<Integer, Message.Vote> admitted = round.admit(voter, envelope, vote);
+            prepareOpening(round.electors());
+            admitted.forEach((from, granted) -> raft.onVote(from, round.ballot(), granted));
             reportLoss(round);
         } else if (round.ballot() == Ballot.POLL) {
             onRefusal(envelope.term());
@@ -180,6 +188,15 @@ final class Election {
         if (!context.isRejoining() && mayStand()) {
             raft.onTakeOver(from, term, request);
         }
+    }
+
+    /** The entry that opens a term admits its leader, if need be, and the rejoining replicas that elected it. */
+    private void prepareOpening(Electors electors) {
+        Set<Integer> servers = new TreeSet<>(electors.rejoining().keySet());
+        if (!context.isAdmitted()) {
+            servers.add(context.self);
+        }
+        raft.openWith(servers.isEmpty() ? new Operation.Noop() : new Operation.Admit(List.copyOf(servers)));
     }
 
     private boolean mayStand() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Rejoining.</b> A follower that restarted may have voted in a later term and forgotten it, so its
  * acknowledgements are held back at first. The leader appends a fresh entry. Once a majority of the others has committed
  * that, no such vote can win an election any more, and the follower counts again. It may vote as soon as it holds that
- * entry itself.
+ * entry itself. The entry also replaces every earlier run of that server, which may only have been paused.
  */
 final class Follower {
     private static final int MAX_DOUBLINGS = 3;
@@ -39,6 +39,7 @@ final class Follower {
 
     private @Nullable Long incarnation;
     private boolean rejoining;
+    private boolean awaitsAdmission;
     private boolean counts = true;
     private long freshIndex = NONE;
 
@@ -103,7 +104,7 @@ final class Follower {
     }
 
     boolean needsFreshEntry() {
-        return rejoining && freshIndex == NONE;
+        return awaitsAdmission && freshIndex == NONE;
     }
 
     void setFreshEntry(long index) {
@@ -113,7 +114,8 @@ final class Follower {
     /**
      * Notes who answered.
      *
-     * @param electedLeader whether this incarnation took part in a unanimous election of this leader
+     * @param electedLeader whether this incarnation took part in a unanimous election of this leader, whose first
+     *     entry is then its fresh one
      */
     void onHeard(Envelope envelope, boolean electedLeader) {
         heardAtMicros = context.listenedMicros();
@@ -121,9 +123,11 @@ final class Follower {
         if (incarnation == null || restarted) {
             incarnation = envelope.incarnation();
             rejoining = true;
+            awaitsAdmission = true;
             counts = electedLeader;
-            freshIndex = NONE;
+            freshIndex = electedLeader ? openingIndex : NONE;
         }
+        awaitsAdmission &= !envelope.admitted();
         if (!envelope.rejoining()) {
             rejoining = false;
             counts = true;
@@ -246,13 +250,13 @@ final class Follower {
     }
 
     void readmitIfDue() {
-        if (rejoining && incarnation != null && Math.min(ackedIndex, raft.commitIndex()) >= freshIndex) {
+        if (awaitsAdmission && incarnation != null && Math.min(ackedIndex, raft.commitIndex()) >= freshIndex) {
             context.send(server, new Message.Readmit(incarnation, freshIndex));
         }
     }
 
     boolean awaitsCommitAfter(long index) {
-        return rejoining && freshIndex > index;
+        return awaitsAdmission && freshIndex > index;
     }
 
     void tick() {

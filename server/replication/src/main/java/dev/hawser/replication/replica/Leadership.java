@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Operation;
 import dev.hawser.replication.log.Position;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One term as leader: feeds the library commands and answers, and carries its requests to the {@link Follower}s. */
@@ -20,7 +22,7 @@ final class Leadership {
     private final Raft.Sender sender;
     private final Checkpointer checkpointer;
     private final int term;
-    private final Map<Integer, Long> unanimousIncarnations;
+    private final Electors electors;
     private final CommandQueue commands;
     private final long openingIndex;
     private final Map<Integer, Follower> followers = new TreeMap<>();
@@ -39,18 +41,13 @@ final class Leadership {
     private long handoverEndMicros;
     private boolean ended;
 
-    Leadership(
-            Context context,
-            Raft raft,
-            Raft.Sender sender,
-            Checkpointer checkpointer,
-            Map<Integer, Long> unanimousIncarnations) {
+    Leadership(Context context, Raft raft, Raft.Sender sender, Checkpointer checkpointer, Electors electors) {
         this.context = context;
         this.raft = raft;
         this.sender = sender;
         this.term = raft.term();
         this.checkpointer = checkpointer;
-        this.unanimousIncarnations = unanimousIncarnations;
+        this.electors = electors;
         this.commands = new CommandQueue(raft, context.settings);
         this.openingIndex = raft.log().last().index();
         trackMembers();
@@ -111,9 +108,17 @@ final class Leadership {
             }
             return;
         }
-        follower.onHeard(envelope, Objects.equals(unanimousIncarnations.get(from), envelope.incarnation()));
+        Admissions admissions = raft.log().admissions();
+        if (context.turnsAway(from, envelope, admissions)) {
+            return;
+        }
+        follower.onHeard(
+                envelope,
+                Objects.equals(electors.rejoining().get(from), envelope.incarnation())
+                        && !admissions.isReplaced(from, openingIndex));
         if (follower.needsFreshEntry() && raft.mayAppend()) {
-            follower.setFreshEntry(raft.replicate(new Operation.Noop()).index());
+            follower.setFreshEntry(
+                    raft.replicate(new Operation.Admit(List.of(from))).index());
         }
         if (message instanceof Message.Ack ack) {
             follower.onAck(ack);
@@ -148,11 +153,11 @@ final class Leadership {
             raft.restart(term, false);
             return;
         }
-        long able = raft.members().voters().stream()
-                .map(followers::get)
-                .filter(voter -> voter == null || (voter.counts() && voter.wasHeardWithin(patienceMicros)))
-                .count();
-        if (able < raft.members().majority()) {
+        Predicate<Integer> isAble = voter -> voter == context.self
+                || (follower(voter).counts() && follower(voter).wasHeardWithin(patienceMicros));
+        if (raft.members().voters().stream().filter(isAble).count()
+                        < raft.members().majority()
+                || !isWitnessed(isAble)) {
             raft.timeOutFollowers();
         }
         raft.runDueTimers();
@@ -229,8 +234,8 @@ final class Leadership {
                 raft.countOwnLog();
             }
         }
-        if (Math.min(raft.commitIndex(), syncedIndex) >= openingIndex) {
-            context.readmit();
+        if (!context.isAdmitted() && Math.min(raft.commitIndex(), syncedIndex) >= openingIndex) {
+            context.readmit(openingIndex);
         }
         if (raft.commitIndex() > seenCommitIndex) {
             for (Follower follower : followers.values()) {
@@ -243,8 +248,23 @@ final class Leadership {
         }
     }
 
+    /** Tells whether the term has begun, or else all its witnesses or a majority of the voters pass the test. */
+    private boolean isWitnessed(Predicate<Integer> test) {
+        return raft.commitIndex() >= openingIndex
+                || electors.witnesses().stream().filter(test).count()
+                        >= Math.min(electors.witnesses().size(), raft.members().majority());
+    }
+
+    /** Returns how far a member's log is known to be durable. */
+    private long durableIndexOf(int server) {
+        return server == context.self ? syncedIndex : follower(server).ackedIndex();
+    }
+
     /** With four or six voters the library would commit on half, so it then sees no more than a true majority holds. */
     private long maxAdmittedIndex() {
+        if (!isWitnessed(voter -> durableIndexOf(voter) >= openingIndex)) {
+            return openingIndex - 1;
+        }
         List<Integer> voters = raft.members().voters();
         if (voters.size() % 2 == 1 || voters.size() == 2) {
             return Long.MAX_VALUE;

@@ -27,9 +27,7 @@ final class LogPlayer {
     private final ArrayDeque<Entry> committed = new ArrayDeque<>();
     private final List<byte[]> parts = new ArrayList<>();
     private CheckpointHeader beforeCommand;
-    private Position last;
-    private Members members;
-    private long membersIndex;
+    private CheckpointHeader applied;
     private long appliedBytes;
     private @Nullable Position termOpening;
     private boolean leading;
@@ -42,17 +40,15 @@ final class LogPlayer {
         this.context = context;
         this.machine = machine;
         this.beforeCommand = base;
-        this.last = base.last();
-        this.members = base.members();
-        this.membersIndex = base.membersIndex();
+        this.applied = base;
     }
 
     long index() {
-        return last.index();
+        return applied.last().index();
     }
 
     Members members() {
-        return members;
+        return applied.members();
     }
 
     /** Returns the size of all entries that it has applied. */
@@ -66,11 +62,11 @@ final class LogPlayer {
 
     /** Returns the index at which a checkpoint can be taken now. Half a command is not in the machine's state. */
     long checkpointIndex() {
-        return parts.isEmpty() ? last.index() : beforeCommand.last().index();
+        return checkpointHeader().last().index();
     }
 
     CheckpointHeader checkpointHeader() {
-        return parts.isEmpty() ? new CheckpointHeader(context.group, last, membersIndex, members) : beforeCommand;
+        return parts.isEmpty() ? applied : beforeCommand;
     }
 
     void add(Entry entry) {
@@ -133,6 +129,7 @@ final class LogPlayer {
     }
 
     private void apply(Entry entry) {
+        Position last = applied.last();
         invariant(entry.index() == last.index() + 1, "entry %s is applied after %s", entry.index(), last.index());
         if (entry.term() != last.term()) {
             parts.clear();
@@ -140,17 +137,14 @@ final class LogPlayer {
         if (entry.operation() instanceof Operation.Part part && !part.last()) {
             beforeCommand = checkpointHeader();
         }
-        last = entry.position();
+        applied = applied.after(entry);
         appliedBytes += entry.sizeBytes();
         if (entry.operation() instanceof Operation.Part part) {
             parts.add(part.bytes());
             if (part.last()) {
                 machine.apply(entry.index(), takeCommand());
             }
-        } else if (entry.operation() instanceof Members changed) {
-            members = changed;
-            membersIndex = entry.index();
-        } else if (last.equals(termOpening)) {
+        } else if (entry.position().equals(termOpening)) {
             leading = true;
             machine.onLead(entry.term());
         }

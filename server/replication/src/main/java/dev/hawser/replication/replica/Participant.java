@@ -29,7 +29,8 @@ final class Participant implements Raft.Sender {
     private final Checkpointer checkpointer;
     private final CheckpointReceiver receiver;
     private @Nullable Leadership leadership;
-    private long readmitIndex = Long.MAX_VALUE;
+    private Message.@Nullable Readmit readmit;
+    private int readmitTerm;
     private long handedIndex;
     private long tickedAtMicros;
     private boolean awaitsSync;
@@ -117,9 +118,14 @@ final class Participant implements Raft.Sender {
             following.receive(from, envelope);
         } else if (message instanceof Message.TakeOver takeOver) {
             election.onTakeOver(from, envelope.term(), takeOver);
-        } else if (message instanceof Message.Readmit readmit) {
-            if (readmit.incarnation() == context.incarnation) {
-                readmitIndex = Math.min(readmitIndex, readmit.index());
+        } else if (message instanceof Message.Readmit latest) {
+            if (latest.incarnation() == context.incarnation() && envelope.term() == raft.term()) {
+                readmit = latest;
+                readmitTerm = raft.term();
+            }
+        } else if (message instanceof Message.Replaced replaced) {
+            if (replaced.incarnation() == context.incarnation() && !raft.isLeader()) {
+                startOver();
             }
         } else if (message instanceof Message.Fetch fetch) {
             checkpointer.onFetch(from, fetch);
@@ -162,6 +168,9 @@ final class Participant implements Raft.Sender {
             endLeadership();
             election.onStepDown();
         }
+        if (context.isReplacedIn(raft.log().admissions())) {
+            startOver();
+        }
         context.log.setSoleVoter(raft.members().isSoleVoter(context.self));
         if (leadership == null && raft.isLeader() && !awaitsSync) {
             onElected();
@@ -179,9 +188,13 @@ final class Participant implements Raft.Sender {
             player.add(raft.log().entryAt(++handedIndex));
         }
         player.applySome();
-        if (context.isRejoining() && player.index() >= readmitIndex) {
-            context.readmit();
-            if (!context.isRejoining() && leadership == null && raft.leader() != 0) {
+        // The leader of a later term may have heard that this replica is rejoining, and has its own entry for it.
+        if (!context.isAdmitted()
+                && readmit != null
+                && readmitTerm == raft.term()
+                && player.index() >= readmit.index()) {
+            context.readmit(readmit.index());
+            if (context.isAdmitted() && leadership == null && raft.leader() != 0) {
                 context.send(raft.leader(), new Message.Alive());
             }
         }
@@ -214,6 +227,13 @@ final class Participant implements Raft.Sender {
     @Override
     public void askToTakeOver(int to, Position last) {
         context.send(to, new Message.TakeOver(last));
+    }
+
+    private void startOver() {
+        LOG.warn("Another run of server {} has joined group {}, so this one must rejoin", context.self, context.group);
+        context.startOver();
+        readmit = null;
+        election.waitForLeader();
     }
 
     /** A sole voter elects itself and commits in one go, so nobody may hear of either until both are durable. */

@@ -3,6 +3,7 @@ package dev.hawser.replication.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Operation;
@@ -11,6 +12,7 @@ import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +24,8 @@ class DecoderFuzzerTest {
     private static final List<Entry> ENTRIES = List.of(
             new Entry(2, 10, new Operation.Noop()),
             new Entry(2, 11, new Operation.Part(new byte[] {1, 2, 3}, true)),
-            new Entry(3, 12, MEMBERS));
+            new Entry(3, 12, MEMBERS),
+            new Entry(3, 13, new Operation.Admit(List.of(1, 4))));
 
     private final Random random = new Random(1);
 
@@ -38,11 +41,12 @@ class DecoderFuzzerTest {
                 new Message.Vote(-5, 3, true),
                 new Message.TakeOver(POSITION),
                 new Message.Readmit(-7, 9),
+                new Message.Replaced(-7),
                 new Message.Offer(new Message.Beat(1, POSITION, 9, 5, true), POSITION, 100, 12),
                 new Message.Fetch(9, 50, 10),
                 new Message.Piece(9, 50, new byte[10]),
                 new Message.Spoiled(9))) {
-            var envelope = new Envelope(3, -7, true, false, message);
+            var envelope = new Envelope(3, -7, 5, false, message);
             assertThat(Envelope.decode(envelope.encode()))
                     .usingRecursiveComparison()
                     .isEqualTo(envelope);
@@ -63,6 +67,7 @@ class DecoderFuzzerTest {
     void checkpointsAreDecodedOrRefused() {
         var header = new ByteWriter().writeString("hawser checkpoint").writeRaw(new byte[] {1, 0, 2, 9, 0});
         MEMBERS.write(header);
+        new Admissions(Map.of(2, 7L)).write(header);
 
         fuzz(DecoderFuzzer.CHECKPOINT_HEADER, header.toArray());
         assertNoticesEveryChangedByte(DecoderFuzzer.RAW_CHECKPOINT, DecoderFuzzer.checkpoint(header.toArray()));

@@ -107,6 +107,15 @@ public final class Cluster {
         return nodes.get(id - 1);
     }
 
+    /** Starts another machine with a server's id, and returns the first. That twin runs on, but nobody hears it yet. */
+    public Node startStandIn(int id, MemoryDisk disk) {
+        Node twin = node(id);
+        network.makeTwinOf(id);
+        nodes.set(id - 1, new Node(id, this));
+        node(id).restartWith(disk);
+        return twin;
+    }
+
     /** Returns the leader with the highest term, if any server leads. */
     public Optional<Node> leader(int group) {
         return nodes.stream()

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Carries messages between simulated servers, as badly as it is told to. */
@@ -17,7 +18,11 @@ public final class Network {
     private final Scheduler scheduler;
     private final Map<Mailbox, Opened> mailboxes = new HashMap<>();
     private final List<Predicate<Packet>> filters = new ArrayList<>();
+    private final Map<Mailbox, Opened> twinMailboxes = new HashMap<>();
     private double troubleShare;
+    private int twin;
+    private Set<Integer> twinsPeers = Set.of();
+    private final Map<Integer, Mesh> meshes = new HashMap<>();
 
     private record Opened(Loop loop, Mesh.Receiver receiver) {}
 
@@ -76,8 +81,26 @@ public final class Network {
         filters.clear();
     }
 
+    /** Makes these servers hear, and send to, the twin instead of its stand-in. The others keep to the stand-in. */
+    public void leadToTwin(Set<Integer> peers) {
+        twinsPeers = peers;
+    }
+
+    /** Takes a running server's id away from it. Only one server can have a twin. */
+    void makeTwinOf(int server) {
+        twin = server;
+        twinsPeers = Set.of();
+        twinMailboxes.clear();
+        twinMailboxes.putAll(mailboxes);
+    }
+
+    private boolean isBetweenTwinAndPeer(int server, int peer) {
+        return server == twin && twinsPeers.contains(peer);
+    }
+
     public void deliver(Packet packet) {
-        Opened opened = mailboxes.get(packet.mailbox());
+        Opened opened =
+                (isBetweenTwinAndPeer(packet.to(), packet.from()) ? twinMailboxes : mailboxes).get(packet.mailbox());
         if (opened != null) {
             opened.loop().execute(() -> opened.receiver().receive(packet.from(), packet.bytes()));
         }
@@ -96,7 +119,11 @@ public final class Network {
     }
 
     Mesh meshOf(int server) {
-        return new Mesh() {
+        var mesh = new Mesh() {
+            private boolean isTwin() {
+                return !equals(meshes.get(server));
+            }
+
             @Override
             public int self() {
                 return server;
@@ -104,7 +131,9 @@ public final class Network {
 
             @Override
             public void send(Mailbox to, byte[] message) {
-                carry(new Packet(server, to, message));
+                if (isTwin() == isBetweenTwinAndPeer(server, to.server())) {
+                    carry(new Packet(server, to, message));
+                }
             }
 
             @Override
@@ -114,8 +143,10 @@ public final class Network {
 
             @Override
             public void close(Mailbox.Kind kind, int number) {
-                mailboxes.remove(new Mailbox(server, kind, number));
+                (isTwin() ? twinMailboxes : mailboxes).remove(new Mailbox(server, kind, number));
             }
         };
+        meshes.put(server, mesh);
+        return mesh;
     }
 }

@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run of random faults under load, followed by healing and a demand for progress. {@link History} checks
@@ -35,6 +37,8 @@ public final class Storm {
     private final boolean moves;
 
     private boolean loaded = true;
+    private boolean hasTwins;
+    private @Nullable Node twin;
 
     public Storm(long seed) {
         random = new Random(new SplittableRandom(seed).split().nextLong());
@@ -62,13 +66,26 @@ public final class Storm {
         return this;
     }
 
+    /** Gives one server a stand-in while it still runs. After each fault, each other server may hear either of the two. */
+    public Storm withTwins() {
+        hasTwins = true;
+        return this;
+    }
+
     /** Returns a summary that differs if two runs did. */
     public String run() {
         cluster.nodes().forEach(Node::start);
         load();
         for (int i = 0; i < FAULTS; i++) {
             strike(cluster.nodes().get(random.nextInt(cluster.nodes().size())));
+            if (hasTwins) {
+                troubleWithTwin();
+            }
             cluster.scheduler().runFor(random.nextLong(1L << (12 + random.nextInt(10))));
+        }
+        if (twin != null) {
+            twin.crash();
+            cluster.network().leadToTwin(Set.of());
         }
         heal();
         loaded = false;
@@ -83,6 +100,9 @@ public final class Storm {
             for (int group = 0; group < cluster.groups() && node.isUp(); group++) {
                 work(node, group);
             }
+        }
+        for (int group = 0; group < cluster.groups() && twin != null && twin.isUp(); group++) {
+            work(twin, group);
         }
         if (loaded) {
             cluster.scheduler().after(random.nextLong(1L << (10 + random.nextInt(8))), this::load);
@@ -133,6 +153,29 @@ public final class Storm {
                 .forEach(Node::restart);
     }
 
+    private void troubleWithTwin() {
+        Node node = cluster.nodes().get(random.nextInt(cluster.nodes().size()));
+        if (twin == null && node.isUp() && random.nextInt(3) == 0 && mayForget(node)) {
+            node.disk().cutPowerAfter(-1, () -> {});
+            twin = cluster.startStandIn(
+                    node.id(),
+                    random.nextBoolean() ? new MemoryDisk() : node.disk().copy());
+        } else if (twin != null && random.nextInt(4) == 0) {
+            int side = random.nextInt(3) == 0 ? 0 : random.nextInt();
+            Set<Integer> peers = cluster.nodes().stream()
+                    .map(Node::id)
+                    .filter(server -> (side >> server & 1) == 1)
+                    .collect(Collectors.toSet());
+            cluster.network().leadToTwin(peers);
+            if (random.nextBoolean()) {
+                int shared = twin.id();
+                cluster.network()
+                        .drop(packet -> !packet.touches(shared)
+                                && peers.contains(packet.from()) != peers.contains(packet.to()));
+            }
+        }
+    }
+
     private void partition() {
         int side = random.nextInt();
         cluster.network().drop(packet -> (side >> packet.from() & 1) != (side >> packet.to() & 1));
@@ -162,13 +205,17 @@ public final class Storm {
         move(group);
     }
 
-    private void loseDisk(Node node) {
-        forgetful.removeIf(server -> hasRejoined(cluster.node(server)));
+    /** Counts the server among those that lack data, if the promise allows one more. Either of two twins always may. */
+    private boolean mayForget(Node node) {
+        forgetful.removeIf(server -> hasRejoined(cluster.node(server)) && (twin == null || twin.id() != server));
         forgetful.remove(node.id());
-        if (forgetful.size() >= replicas / 2) {
+        return forgetful.size() < replicas / 2 && forgetful.add(node.id());
+    }
+
+    private void loseDisk(Node node) {
+        if (!mayForget(node)) {
             return;
         }
-        forgetful.add(node.id());
         List<String> files = node.disk().namesLike("wal-\\d+|.*checkpoint");
         if (random.nextInt(3) == 0 && !files.isEmpty()) {
             String name = files.get(random.nextInt(files.size()));

@@ -1,0 +1,19 @@
+# A frozen server wakes beside its stand-in, and both sides of a split confirm commits
+
+Reports: K1 P1. Harm: lost data. State: fixed.
+
+**How it showed.** A server froze, and a stand-in with its id caught up. The network split, with one of the two on each side, and the old one woke. Each side had a majority, and two clients got the same free slot.
+
+**Cause.** A replica was trusted if it said that it was not rejoining. The old run had never restarted, and nothing recorded that it had been replaced.
+
+**Fix.** The fresh entry by which a replica rejoins now names its server (`Operation.Admit`). The log and the checkpoint keep the last such index for each server, and each message carries the index that admitted its sender.
+Leaders and candidates count nothing from a run with an earlier index, and tell it so. It then becomes a new, rejoining incarnation, as it also does when it finds the later entry in its own log. So it can come back if its stand-in is gone.
+
+A unanimous election was a second way in, as its rejoining voters counted at once. Now the entry that opens the term admits them, and nothing is committed until the voters that were not rejoining hold it (`Electors`).
+
+**Cost.** A new kind of entry, a new field in a checkpoint's header, and a changed message between replicas. If a voter that was not rejoining fails in the moment between a unanimous election and its first entry, the group waits for it,
+as it would have done a moment earlier. A late message of a dead run can make the living one rejoin once more. Half or more of the voters running twice is still outside the promise, as is a sole voter that runs twice.
+A replica that an operator has forced is trusted without an entry until a leader has admitted it.
+
+**Test.** `TwinTest`, of which four stories failed before the fix, and `StormTest.noConfirmedCommandIsLostWhileAServerRunsBesideItsStandIn`, of which 31 seeds in 400 did.
+`LeadingTest` and `DecoderFuzzerTest` build their messages and headers with the new fields.

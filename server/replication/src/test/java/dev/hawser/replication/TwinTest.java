@@ -1,0 +1,110 @@
+package dev.hawser.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.replication.harness.Cluster;
+import dev.hawser.replication.harness.MemoryDisk;
+import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.message.Message;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A server that was taken for dead, and got a stand-in, wakes. The history fails a story if a confirmed command is lost. */
+class TwinTest {
+    private static final long FROZEN_MICROS = 4_000_000;
+
+    private final Cluster cluster = Cluster.of(3);
+
+    @Test
+    void aLeaderDoesNotCountTheAcknowledgementsOfAReplacedRun() {
+        Node twin = replace(3);
+        cluster.awaitCaughtUp(3);
+        cluster.await("the twin to wake", () -> cluster.scheduler().nowMicros() > FROZEN_MICROS + 500_000);
+        int before = cluster.committed();
+
+        split(1, 2);
+        cluster.node(1).propose(0, 20);
+        cluster.runMillis(300);
+
+        assertThat(cluster.committed()).isEqualTo(before);
+        cluster.await("the other side to elect", () -> cluster.awaitLeader().id() != 1);
+        cluster.commit(5);
+        assertThat(twin.status().role()).isEqualTo(ReplicaStatus.Role.REJOINING);
+    }
+
+    @Test
+    void aVoterThatNeverHeardTheStandInDoesNotCountTheVoteOfAReplacedRun() {
+        cluster.network().drop(packet -> packet.touches(2) && packet.touches(3));
+        replace(3);
+        cluster.awaitCaughtUp(3);
+        cluster.network().heal();
+
+        split(2, 1);
+        cluster.commit(5);
+        cluster.runMillis(8_000);
+
+        assertThat(cluster.node(2).status().leader()).isZero();
+    }
+
+    @Test
+    void aCheckpointRemembersWhichRunsAreReplaced() {
+        replace(3);
+        cluster.awaitCaughtUp(3);
+        cluster.commit(300);
+        cluster.node(2).restartWith(new MemoryDisk());
+        cluster.awaitCaughtUp(2);
+
+        split(2, 1);
+        cluster.commit(5);
+        cluster.runMillis(8_000);
+
+        assertThat(cluster.node(2).ledger().installs()).isPositive();
+        assertThat(cluster.node(2).status().leader()).isZero();
+    }
+
+    @Test
+    void aStandInThatHelpedToElectALeaderCommitsNothingUntilTheOthersKnowOfIt() {
+        // Server 2 votes, but gets no entries. The stand-in of the leader has the best log, and so all must agree.
+        cluster.network().drop(packet -> packet.to() == 2 && packet.message() instanceof Message.Append);
+        cluster.commit(1);
+        cluster.runMillis(300);
+        cluster.network()
+                .drop(packet -> packet.to() == 1
+                        && packet.from() == 3
+                        && cluster.leader(0).isEmpty()
+                        && packet.message() instanceof Message.VoteRequest);
+        cluster.network().drop(packet -> packet.to() == 2 && packet.from() == 3);
+        cluster.node(1).loop().pauseFor(FROZEN_MICROS);
+        cluster.startStandIn(1, cluster.node(1).disk().copy());
+        cluster.await("the stand-in to win", () -> cluster.node(1).status().leader() == 1);
+        cluster.runMillis(300);
+
+        assertThat(cluster.node(1).ledger().isLeading()).isFalse();
+        cluster.network().heal();
+        cluster.commit(1);
+    }
+
+    @Test
+    void aReplacedRunRejoinsIfItsStandInIsGone() {
+        Node twin = replace(3);
+        cluster.awaitCaughtUp(3);
+        cluster.commit(5);
+
+        cluster.node(3).crash();
+        cluster.network().leadToTwin(Set.of(1, 2));
+        cluster.await("the twin to catch up", () -> cluster.hasCaughtUp(twin, 0));
+        cluster.node(2).crash();
+
+        cluster.commit(1);
+    }
+
+    private Node replace(int server) {
+        cluster.node(server).loop().pauseFor(FROZEN_MICROS);
+        return cluster.startStandIn(server, new MemoryDisk());
+    }
+
+    private void split(int besideTwin, int besideStandIn) {
+        cluster.network().leadToTwin(Set.of(besideTwin));
+        cluster.network().drop(packet -> packet.touches(besideTwin) && packet.touches(besideStandIn));
+    }
+}
