@@ -17,6 +17,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
+import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
@@ -66,6 +67,8 @@ public final class Server {
 
     private final Loop loop;
     private final Control control;
+    private final ClusterClock clock;
+    private final ClockFile clockFile;
     private final Courier courier;
     private final Paths paths;
     private final Heartbeats heartbeats;
@@ -93,11 +96,13 @@ public final class Server {
         heap = new Heap(settings.heapBytes(), self.gateway());
         loop = world.loop("control");
         Loop chores = diskWatch.watch(world.loop("disk-chores"));
-        var clock = new ClusterClock(loop::nowMicros);
+        clock = new ClusterClock(loop::nowMicros);
+        clockFile = new ClockFile(world.disk(), chores);
+        clock.witness(clockFile.load());
         paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
 
-        var copy = new DirectoryCopy(loop, chores, new DirectoryFile(world.disk()));
+        var copy = new DirectoryCopy(loop, chores, DirectoryFile.labellingFor(self.id(), world.disk()));
         control = new Control(
                 self.id(),
                 loop,
@@ -160,7 +165,7 @@ public final class Server {
     public static void found(Disk disk, Founding founding) throws IOException {
         var file = new DirectoryFile(disk);
         Directory existing = file.load();
-        if (existing != null || file.exists()) {
+        if (existing != null || file.exists() || FolderLabel.read(disk) != null) {
             throw new IllegalStateException(
                     "this data folder already belongs to %s, and a cluster is made only once. To make another, use an empty folder"
                             .formatted(
@@ -171,11 +176,18 @@ public final class Server {
         file.save(Directory.founded(founding));
     }
 
-    /** Reads the disk, which blocks, and starts the server. With an empty disk, it waits for its seeds to tell it its cluster. */
+    /**
+     * Reads the disk, which blocks, and starts the server. With an empty disk, it waits for its seeds to tell it its cluster.
+     *
+     * @throws IOException if the disk cannot be used, or is another server's
+     */
     public static Server start(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         Directory saved = new DirectoryFile(world.disk()).load();
-        if (saved != null) {
-            world.joinCluster(saved.cluster());
+        FolderLabel label = FolderLabel.read(world.disk());
+        long cluster = saved != null ? saved.cluster() : label != null ? label.cluster() : 0;
+        if (cluster != 0) {
+            new FolderLabel(cluster, settings.self().id()).claim(world.disk());
+            world.joinCluster(cluster);
         }
         var server = new Server(settings, world, authenticator);
         server.loop.execute(() -> server.run(saved));
@@ -250,6 +262,7 @@ public final class Server {
         }
         timers.add(heartbeats.start());
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
+        timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveTime));
         if (gateway != null) {
             gateway.start();
         }
@@ -273,8 +286,19 @@ public final class Server {
         ready = isDiskWorking()
                 && directory != null
                 && membership.isMember()
-                && (replicas == null || replicas.isCaughtUp(directory.layout()))
+                && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout()))
                 && (gateway == null || gateway.isReady());
+    }
+
+    private void saveTime() {
+        if (replicas != null && control.copy().saved() != null) {
+            clockFile.save(clock.running());
+        }
+    }
+
+    private boolean isHolder(Directory directory) {
+        return directory.layout().groups().stream()
+                .anyMatch(group -> group.holders().contains(control.self()));
     }
 
     private Heartbeats.Fitness fitness() {

@@ -191,7 +191,8 @@ final class ServerCatalog implements Catalog {
                             () -> fenceOnceBorn(id, deadlineMicros, answer));
         } else {
             // The answer of the directory's leader brings the time, and without one this server cannot judge.
-            control.client().fence(0, onceServing(answer, directory -> answer.fail(whyNotBorn(id))));
+            control.client()
+                    .fence(0, onceServing(answer, directory -> answer.fail(whyNotBorn(id, directory.layout()))));
         }
     }
 
@@ -208,8 +209,11 @@ final class ServerCatalog implements Catalog {
         });
     }
 
-    private Problem whyNotBorn(TxId id) {
-        return id.birth() - clock.now() > TxId.BIRTH_SLACK_MICROS
+    /** A store that has not been heard since this server started may have run on for long while all the others were down. */
+    private Problem whyNotBorn(TxId id, Layout layout) {
+        boolean knowsTheTime = layout.members().stream()
+                .allMatch(server -> !server.member().store() || control.paths().wasEverHeard(server.id()));
+        return knowsTheTime && id.birth() - clock.now() > TxId.BIRTH_SLACK_MICROS
                 ? new Problem(
                         Problem.Code.INVALID, "the id was born in this cluster's future; is it from another cluster?")
                 : new Problem(Problem.Code.UNAVAILABLE, "the gateway's time has not yet reached the birth of the id");

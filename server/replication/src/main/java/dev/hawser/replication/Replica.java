@@ -1,5 +1,6 @@
 package dev.hawser.replication;
 
+import dev.hawser.replication.log.Position;
 import java.util.List;
 
 /** This server's copy of one group's log. All methods are called on the replica's loop. */
@@ -26,6 +27,12 @@ public interface Replica {
     void forceRejoin();
 
     ReplicaStatus status();
+
+    /** Returns the last entry that this server's files are known to hold, or to have held, as committed. */
+    Position committed();
+
+    /** Stops the replica until the server's next start, and keeps its files. */
+    void stop();
 
     /** Stops the replica, and removes its data from this server. */
     void discard();

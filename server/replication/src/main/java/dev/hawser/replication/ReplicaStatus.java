@@ -29,7 +29,7 @@ public record ReplicaStatus(
         REJOINING,
         FOLLOWER,
         LEADER,
-        /** It was discarded or closed, its disk failed, or a forced rejoin of others left it with commits that they lack. */
+        /** It was discarded or closed, its disk failed, or it holds commits that its group may lack. */
         STOPPED
     }
 }

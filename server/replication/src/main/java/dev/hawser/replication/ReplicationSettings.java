@@ -67,6 +67,11 @@ public record ReplicationSettings(
         return heartbeatMicros * 5 / 2;
     }
 
+    /** Returns how soon after a flush it is noted outside the log that the log has reached so far. */
+    public long extentDelayMicros() {
+        return heartbeatMicros * 10;
+    }
+
     public ReplicationSettings withSizes(int segmentBytes, int entryBytes) {
         return new ReplicationSettings(
                 heartbeatMicros,

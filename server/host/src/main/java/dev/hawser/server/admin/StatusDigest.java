@@ -1,12 +1,14 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
 import dev.hawser.server.admin.ClusterStatus.HotObject;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
 import dev.hawser.server.admin.ClusterStatus.SlowHolder;
 import dev.hawser.server.admin.ClusterStatus.SlowSubscriber;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
@@ -16,6 +18,7 @@ import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.Planner;
+import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.store.GroupReport;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -130,6 +133,9 @@ final class StatusDigest {
                 problems.add("the disk of server %d hangs. Check it, and restart no other server meanwhile"
                         .formatted(server.id()));
             }
+            if (reply != null && reply.report().diskFailure() == null) {
+                problems.addAll(lostReplicas(server, reply.report()));
+            }
             if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {
                 problems.add(reply.report().heap().describe(server.id()));
             }
@@ -185,6 +191,32 @@ final class StatusDigest {
         }
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
+        }
+        return problems;
+    }
+
+    /** Names the replicas that a server should run and does not, though it answers and its disk works. */
+    private List<String> lostReplicas(ServerEntry server, ServerReport report) {
+        List<String> problems = new ArrayList<>();
+        List<Integer> stopped = report.replicas().stream()
+                .filter(replica -> replica.status().role() == ReplicaStatus.Role.STOPPED)
+                .map(ReplicaReport::group)
+                .toList();
+        if (!stopped.isEmpty()) {
+            problems.add(
+                    ("server %d has stopped its replicas of groups %s, as they hold commits that those groups may have"
+                                    + " lost. Restart no other server. See 'When a replica has stopped' in docs/operations.md")
+                            .formatted(server.id(), stopped));
+        }
+        List<Integer> held = directory.layout().groups().stream()
+                .filter(group -> group.holders().contains(server.id()))
+                .map(GroupEntry::number)
+                .toList();
+        if (!server.member().store() && !held.isEmpty()) {
+            problems.add(
+                    ("server %d runs without the role 'store', so groups %s lack a replica. Restart no other server."
+                                    + " Give it that role again, or add a store and run 'hawser drain %d'")
+                            .formatted(server.id(), held, server.id()));
         }
         return problems;
     }

@@ -125,10 +125,11 @@ final class SurveyedGroup {
                         && byServer.get(server).status().incomplete())
                 .toList();
         if (incomplete.size() > entry.wanted().size() / 2) {
-            return Optional.of(("group %d stays stopped, because servers %s have dropped damaged data, and so confirmed"
-                            + " commits may be lost. Restore a backup, or go on from the most complete log with 'hawser"
-                            + " force-rejoin --group %d'. See 'When most replicas are damaged' in docs/operations.md")
-                    .formatted(entry.number(), incomplete, entry.number()));
+            return Optional.of(
+                    ("group %d stays stopped, because servers %s have dropped damaged data or run on copied folders, and so confirmed"
+                                    + " commits may be lost. Restore a backup, or go on from the most complete log with 'hawser"
+                                    + " force-rejoin --group %d'. See 'When most replicas are damaged' in docs/operations.md")
+                            .formatted(entry.number(), incomplete, entry.number()));
         }
         if (!entry.led()) {
             return Optional.of("group %d has not started yet. Its first start needs all of servers %s"

@@ -83,6 +83,11 @@ final class LocalReplica {
         return farBehind;
     }
 
+    boolean hasStopped() {
+        ReplicaStatus latest = status;
+        return latest != null && latest.role() == Role.STOPPED;
+    }
+
     boolean isLeading() {
         ReplicaStatus latest = status;
         return latest != null && latest.role() == Role.LEADER;

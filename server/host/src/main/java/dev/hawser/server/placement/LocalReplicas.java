@@ -85,7 +85,7 @@ public final class LocalReplicas {
         boolean holder = group.holders().contains(control.self());
         LocalReplica replica = running.get(number);
         if (replica != null) {
-            if (!holder) {
+            if (!holder && !replica.hasStopped()) {
                 replica.discarding.run(control.client()::refresh, fresh -> discardIfUnwanted(number, replica, fresh));
             }
         } else if (unstartedOnDisk.remove(number) || holder) {
@@ -180,12 +180,20 @@ public final class LocalReplicas {
         if (stopping || fresh.layout().group(group).holders().contains(control.self()) || replica.isCaughtUpVoter()) {
             return;
         }
-        LOG.info("Discarding this server's replica of group {}, which has moved", group);
-        running.remove(group);
-        going.add(group);
+        GroupEntry entry = fresh.layout().group(group);
+        boolean toldToLeave =
+                entry.leaving().contains(control.self()) || fresh.layout().isRemoved(control.self());
+        if (!going.add(group)) {
+            return;
+        }
         replica.tell(supervisor -> {
-            supervisor.discard();
-            control.loop().execute(() -> going.remove(group));
+            boolean discarded = supervisor.discardIfObsolete(toldToLeave, entry.floor());
+            control.loop().execute(() -> {
+                going.remove(group);
+                if (discarded) {
+                    running.remove(group, replica);
+                }
+            });
         });
     }
 

@@ -18,12 +18,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Looks after one running replica, on that replica's loop. While it leads, the supervisor moves the group towards the
  * voters and the leader that the directory wants, and has it take its part in the moves of shares.
  */
 final class ReplicaSupervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
@@ -91,9 +94,28 @@ final class ReplicaSupervisor {
         tick();
     }
 
-    void discard() {
+    /**
+     * Discards a replica that the directory does not give to this server, and tells whether it did. A directory that was
+     * rolled back knows nothing of the replica either. So unless it has told this server to leave, its floor must cover
+     * all that was committed here. A replica that has stopped may hold the last copy of some commits, and always stays.
+     */
+    boolean discardIfObsolete(boolean toldToLeave, Position floor) {
+        if (replica.status().role() == Role.STOPPED) {
+            return false;
+        }
+        Position committed = replica.committed();
+        if (!toldToLeave && (floor.term() < committed.term() || floor.index() < committed.index())) {
+            LOG.error(
+                    "The directory does not give group {} to this server, but the replica here has commits that the group"
+                            + " may lack. The replica stops, and keeps its files: see 'hawser status'.",
+                    group);
+            replica.stop();
+            return false;
+        }
+        LOG.info("Discarding this server's replica of group {}, which has moved", group);
         replica.discard();
         close();
+        return true;
     }
 
     void close() {

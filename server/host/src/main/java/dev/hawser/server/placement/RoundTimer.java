@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.log.Position;
 import dev.hawser.server.meters.Meters;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -55,6 +56,16 @@ final class RoundTimer implements StateMachine {
             @Override
             public ReplicaStatus status() {
                 return replica.status();
+            }
+
+            @Override
+            public Position committed() {
+                return replica.committed();
+            }
+
+            @Override
+            public void stop() {
+                replica.stop();
             }
 
             @Override

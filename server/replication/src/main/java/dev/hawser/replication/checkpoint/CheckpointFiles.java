@@ -42,7 +42,7 @@ public final class CheckpointFiles {
     public void setAside() {
         inBackground(disk -> {
             String name = CheckpointFolder.name(group, newestIndex);
-            disk.rename(name, name + GuardedDisk.DAMAGED_SUFFIX);
+            disk.rename(name, GuardedDisk.nameAside(disk, name));
             disk.syncFolder();
             newestIndex = 0;
         });

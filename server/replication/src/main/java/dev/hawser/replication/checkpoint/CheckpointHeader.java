@@ -6,6 +6,7 @@ import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Terms;
 import java.io.IOException;
 
 /**
@@ -14,20 +15,28 @@ import java.io.IOException;
  * @param last the last entry that it includes
  * @param membersIndex the entry that set the members, or 0 for the founders
  */
-public record CheckpointHeader(int group, Position last, long membersIndex, Members members, Admissions admissions) {
+public record CheckpointHeader(
+        int group, Position last, long membersIndex, Members members, Admissions admissions, Terms terms) {
     private static final String MAGIC = "hawser checkpoint";
     private static final int VERSION = 1;
 
     /** Returns the header of a log in which no replica has rejoined. */
     public CheckpointHeader(int group, Position last, long membersIndex, Members members) {
-        this(group, last, membersIndex, members, Admissions.NONE);
+        this(group, last, membersIndex, members, Admissions.NONE, Terms.NONE);
     }
 
     /** Returns the header of a checkpoint that includes the next entry too. */
     public CheckpointHeader after(Entry entry) {
         return entry.operation() instanceof Members changed
-                ? new CheckpointHeader(group, entry.position(), entry.index(), changed, admissions)
-                : new CheckpointHeader(group, entry.position(), membersIndex, members, admissions.after(entry));
+                ? new CheckpointHeader(
+                        group, entry.position(), entry.index(), changed, admissions, terms.after(entry.position()))
+                : new CheckpointHeader(
+                        group,
+                        entry.position(),
+                        membersIndex,
+                        members,
+                        admissions.after(entry),
+                        terms.after(entry.position()));
     }
 
     byte[] encode() {
@@ -35,6 +44,7 @@ public record CheckpointHeader(int group, Position last, long membersIndex, Memb
         last.write(out);
         members.write(out.writeVarint(membersIndex));
         admissions.write(out);
+        terms.write(out);
         return out.toArray();
     }
 
@@ -47,7 +57,12 @@ public record CheckpointHeader(int group, Position last, long membersIndex, Memb
                     "A checkpoint has format version " + version + ", which this release of Hawser cannot read.");
         }
         var header = new CheckpointHeader(
-                in.readInt(), Position.read(in), in.readVarint(), Members.read(in), Admissions.read(in));
+                in.readInt(),
+                Position.read(in),
+                in.readVarint(),
+                Members.read(in),
+                Admissions.read(in),
+                Terms.read(in));
         in.expectEnd();
         return header;
     }

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Terms;
 import java.util.List;
 
 /**
@@ -81,6 +82,7 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
         } else if (message instanceof Message.Offer offer) {
             writeBeat(offer.beat(), out.writeEnum(Kind.OFFER));
             offer.last().write(out);
+            offer.terms().write(out);
             out.writeVarint(offer.sizeBytes()).writeVarint(offer.commitIndex());
         } else if (message instanceof Message.Fetch fetch) {
             out.writeEnum(Kind.FETCH)
@@ -128,7 +130,9 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
             case REPLACED -> new Message.Replaced(in.readLong());
-            case OFFER -> new Message.Offer(readBeat(in), Position.read(in), in.readVarint(), Position.readIndex(in));
+            case OFFER ->
+                new Message.Offer(
+                        readBeat(in), Position.read(in), Terms.read(in), in.readVarint(), Position.readIndex(in));
             case FETCH -> new Message.Fetch(Position.readIndex(in), in.readVarint(), in.readInt());
             case PIECE -> new Message.Piece(Position.readIndex(in), in.readVarint(), in.readBytes());
             case SPOILED -> new Message.Spoiled(Position.readIndex(in));

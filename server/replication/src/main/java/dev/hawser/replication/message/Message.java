@@ -2,6 +2,7 @@ package dev.hawser.replication.message;
 
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Terms;
 import java.util.List;
 
 /** The body of an {@link Envelope}. */
@@ -53,7 +54,7 @@ public sealed interface Message {
     record Replaced(long incarnation) implements Message {}
 
     /** Takes the place of an {@link Append} when the entries that a follower needs are gone. */
-    record Offer(Beat beat, Position last, long sizeBytes, long commitIndex) implements Message {}
+    record Offer(Beat beat, Position last, Terms terms, long sizeBytes, long commitIndex) implements Message {}
 
     /** Asks for bytes of the offered checkpoint. */
     record Fetch(long index, long offset, int length) implements Message {}

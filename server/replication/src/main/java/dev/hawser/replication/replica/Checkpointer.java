@@ -3,10 +3,8 @@ package dev.hawser.replication.replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointFiles;
 import dev.hawser.replication.checkpoint.StoredCheckpoint;
-import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.raft.HeapLog;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,16 +92,14 @@ final class Checkpointer {
 
     /** Lets go of old segments: by a checkpoint, or by writing the entries again if that is cheaper or the only way. */
     void unpinLog() {
-        if (state != State.IDLE) {
+        if (state != State.IDLE && state != State.RETIRED) {
             return;
         }
-        boolean canWrite = player.checkpointIndex() > newest.index();
+        boolean canWrite = state == State.IDLE && player.checkpointIndex() > newest.index();
         if (canWrite && 4 * logBytes() >= newest.sizeBytes()) {
             wanted = true;
         } else {
-            List<Entry> entries = log.entriesAfter(newest.index());
-            context.log.replaceAll(entries);
-            context.log.release(newest.index(), newest.sizeBytes() + 2 * Entry.sizeBytes(entries));
+            context.log.rewrite(newest.index(), newest.sizeBytes(), log.entriesAfter(newest.index()));
         }
     }
 

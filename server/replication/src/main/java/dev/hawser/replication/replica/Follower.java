@@ -315,7 +315,11 @@ final class Follower {
         }
         offeredIndex = checkpoint.index();
         transmit(new Message.Offer(
-                beat(latest, true), checkpoint.header().last(), checkpoint.sizeBytes(), raft.commitIndex()));
+                beat(latest, true),
+                checkpoint.header().last(),
+                checkpoint.header().terms(),
+                checkpoint.sizeBytes(),
+                raft.commitIndex()));
         return true;
     }
 

@@ -76,7 +76,7 @@ final class Following {
         Message.Append append =
                 whole.upTo(raft.log().last().index() + raft.log().room());
         List<Entry> entries = append.entries();
-        long overlap = Math.min(raft.commitIndex() - append.previous().index(), entries.size());
+        long overlap = Math.min(committed().index() - append.previous().index(), entries.size());
         if (stopsAt(overlap > 0 ? entries.get((int) overlap - 1).position() : append.previous())) {
             return;
         }
@@ -99,7 +99,10 @@ final class Following {
 
     /** The offer's beat begins at or before the checkpoint, and the library answers such a beat with its commit index. */
     private void onOffer(int leader, int term, Message.Offer offer) {
-        if (stopsAt(offer.last())) {
+        Position committed = committed();
+        if (stopsAt(offer.last())
+                || stopsIf(offer.last().index() > committed.index()
+                        && offer.terms().excludes(committed))) {
             return;
         }
         Message.Append append = offer.beat().asAppend();
@@ -118,16 +121,26 @@ final class Following {
         context.sendWhenSynced(leader, answer);
     }
 
-    private Position committed() {
+    /** Returns the last entry that this replica holds and knows to be committed. The library forgets that at a start. */
+    Position committed() {
+        Position saved = context.log.state().committed();
+        if (saved.index() > raft.commitIndex() && saved.equals(raft.log().positionAt(saved.index()))) {
+            return saved;
+        }
         return Objects.requireNonNull(raft.log().positionAt(raft.commitIndex()));
     }
 
     /** Stops if the leader's log contradicts what was committed here, as it can after a forced rejoin. */
     private boolean stopsAt(Position leaders) {
         Position committed = committed();
-        boolean contradicts = leaders.index() == committed.index()
-                ? leaders.term() != committed.term()
-                : leaders.index() < committed.index() && leaders.term() > committed.term();
+        if (leaders.index() > committed.index()) {
+            return false;
+        }
+        Position own = raft.log().positionAt(leaders.index());
+        return stopsIf(own == null ? leaders.term() > committed.term() : !own.equals(leaders));
+    }
+
+    private boolean stopsIf(boolean contradicts) {
         if (contradicts) {
             LOG.error(
                     "Group {} went on without commits that this replica holds, so the replica stops. To make it"

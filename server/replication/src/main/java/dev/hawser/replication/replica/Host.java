@@ -60,7 +60,13 @@ public final class Host implements ReplicaHost {
             HardState state = recovery.states().getOrDefault(group, HardState.NEW);
             long checkpointIndex = checkpointIndexes.getOrDefault(group, 0L);
             if (state.discarded()) {
-                disk.delete(CheckpointFolder.name(group, checkpointIndex));
+                String checkpoint = CheckpointFolder.name(group, checkpointIndex);
+                if (checkpointIndex > 0 && recovery.isIncomplete(group)) {
+                    // The replica may have come back in the part of the log that is lost.
+                    disk.rename(checkpoint, GuardedDisk.nameAside(disk, checkpoint));
+                } else {
+                    disk.delete(checkpoint);
+                }
                 stored.put(group, new Stored(state, 0, List.of()));
             } else {
                 stored.put(group, new Stored(state, checkpointIndex, recovery.takeEntries(group)));

@@ -147,6 +147,7 @@ final class Participant implements Raft.Sender {
             election.tick();
         }
         receiver.tick();
+        context.log.tick();
         if (!context.isRejoining()) {
             // A log that votes can end below its floor only if an operator has made the group go on without some
             // commits.
@@ -183,6 +184,7 @@ final class Participant implements Raft.Sender {
         } else {
             raft.drain(this);
         }
+        context.log.raiseCommitted(following.committed());
         context.log.flush();
         while (handedIndex < raft.commitIndex()) {
             player.add(raft.log().entryAt(++handedIndex));

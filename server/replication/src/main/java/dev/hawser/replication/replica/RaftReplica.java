@@ -99,7 +99,7 @@ final class RaftReplica implements Replica {
                 }),
                 damage -> context.step(() -> rebuild(damage, () -> {
                     files.setAside();
-                    resume(founding(), List.of());
+                    strand(founding(), entries);
                 })));
     }
 
@@ -113,11 +113,22 @@ final class RaftReplica implements Replica {
             } else if (first.index() == checkpoint.index() + 1) {
                 entries = recovered;
             } else if (first.index() > checkpoint.index()) {
-                rebuild("the entries before " + first.index() + " are missing", () -> resume(checkpoint, List.of()));
+                rebuild("the entries before " + first.index() + " are missing", () -> strand(checkpoint, recovered));
                 return;
             }
         }
+        long lastIndex = checkpoint.index() + entries.size();
+        if (lastIndex < context.log.state().committed().index()) {
+            rebuild("the entries after " + lastIndex + " are missing", () -> strand(checkpoint, recovered));
+            return;
+        }
         participate(checkpoint, entries).tick();
+    }
+
+    /** Goes on from the checkpoint alone, and leaves the recovered entries on the disk. */
+    private void strand(StoredCheckpoint checkpoint, List<Entry> recovered) {
+        context.log.strand(recovered);
+        participate(checkpoint, List.of()).tick();
     }
 
     /** Drops damaged data, once it has been noted durably that this replica lacks it. */
@@ -137,10 +148,11 @@ final class RaftReplica implements Replica {
     }
 
     private Participant participate(StoredCheckpoint checkpoint, List<Entry> entries) {
-        if (entries.isEmpty()) {
+        if (entries.isEmpty() && !context.log.hasStranded()) {
             // The log does not lead up to the checkpoint, so the next entry must not be read as following the log.
-            context.log.replaceAll(List.of());
+            context.log.clear();
         }
+        context.log.raiseCommitted(checkpoint.header().last());
         if (entries.isEmpty() && checkpoint.index() == 0) {
             // The disk may have replaced one that had a floor.
             context.log.raiseFloor(floor);
@@ -161,6 +173,7 @@ final class RaftReplica implements Replica {
         } else {
             current.retire();
             restore.install(checkpoint.index());
+            context.log.clear();
             participate(checkpoint, List.of()).succeed(current);
         }
     }
@@ -201,11 +214,11 @@ final class RaftReplica implements Replica {
     }
 
     void unpinLog() {
-        context.step(() -> {
-            if (participant != null) {
-                participant.unpinLog();
-            }
-        });
+        if (participant != null && !discarded) {
+            // A replica that has stopped keeps its entries, but must not keep all the other groups' too.
+            participant.unpinLog();
+            context.step(() -> {});
+        }
     }
 
     @Override
@@ -272,6 +285,11 @@ final class RaftReplica implements Replica {
     }
 
     @Override
+    public Position committed() {
+        return context.log.state().committed();
+    }
+
+    @Override
     public void discard() {
         if (!discarded) {
             discarded = true;
@@ -282,7 +300,8 @@ final class RaftReplica implements Replica {
         }
     }
 
-    void stop() {
+    @Override
+    public void stop() {
         if (context.isStopped()) {
             return;
         }
@@ -296,5 +315,6 @@ final class RaftReplica implements Replica {
         if (participant != null) {
             participant.retire();
         }
+        context.log.flushAll();
     }
 }

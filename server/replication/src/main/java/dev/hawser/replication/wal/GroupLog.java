@@ -5,6 +5,7 @@ import dev.hawser.replication.log.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of the write-ahead log. It gathers the changes of one step into one record, and never waits for
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class GroupLog {
     private static final int MAX_HELD_MESSAGES = 256;
+    private static final int QUIET_TICKS = 3;
 
     private final WriteAheadLog wal;
     private final int group;
@@ -20,12 +22,23 @@ public final class GroupLog {
     private long truncateFrom = LogRecord.KEEP_ALL;
     private List<Entry> entries = new ArrayList<>();
     private boolean changed;
+    private Position savedCommitted;
+    private int ticksUnsaved;
+
+    /** Recovered entries that do not follow the replica's state, and stay on the disk for now. */
+    private @Nullable List<Entry> stranded;
 
     public GroupLog(WriteAheadLog wal, int group, HardState recovered) {
         this.wal = wal;
         this.group = group;
-        this.state =
-                new HardState(recovered.term(), recovered.votedFor(), recovered.soleVoter(), false, recovered.floor());
+        this.state = new HardState(
+                recovered.term(),
+                recovered.votedFor(),
+                recovered.soleVoter(),
+                false,
+                recovered.floor(),
+                recovered.committed());
+        this.savedCommitted = recovered.committed();
     }
 
     public HardState state() {
@@ -33,13 +46,13 @@ public final class GroupLog {
     }
 
     public void setVote(int term, int votedFor) {
-        state = new HardState(term, votedFor, state.soleVoter(), false, state.floor());
+        state = new HardState(term, votedFor, state.soleVoter(), false, state.floor(), state.committed());
         changed = true;
     }
 
     public void setSoleVoter(boolean soleVoter) {
         if (soleVoter != state.soleVoter()) {
-            state = new HardState(state.term(), state.votedFor(), soleVoter, false, state.floor());
+            state = new HardState(state.term(), state.votedFor(), soleVoter, false, state.floor(), state.committed());
             changed = true;
         }
     }
@@ -59,11 +72,58 @@ public final class GroupLog {
     }
 
     private void setFloor(Position floor) {
-        state = new HardState(state.term(), state.votedFor(), state.soleVoter(), false, floor);
+        state = new HardState(state.term(), state.votedFor(), state.soleVoter(), false, floor, state.committed());
         changed = true;
     }
 
+    /** Notes how far the log is committed. That is saved with the next change, or by {@link #tick} if none comes. */
+    public void raiseCommitted(Position committed) {
+        if (stranded == null && committed.index() > state.committed().index()) {
+            setCommitted(committed);
+        }
+    }
+
+    private void setCommitted(Position committed) {
+        state = new HardState(
+                state.term(), state.votedFor(), state.soleVoter(), state.discarded(), state.floor(), committed);
+    }
+
+    public void tick() {
+        ticksUnsaved = state.committed().equals(savedCommitted) ? 0 : ticksUnsaved + 1;
+        changed |= ticksUnsaved >= QUIET_TICKS;
+    }
+
+    /** Starts writing the changes so far, with how far the log is committed. */
+    public void flushAll() {
+        changed |= !state.committed().equals(savedCommitted);
+        flush();
+    }
+
+    /**
+     * Keeps recovered entries that the replica cannot use, as the checkpoint or the entries before them are missing. Those
+     * may yet be put back, so these stay until the group has given the replica something in their place.
+     */
+    public void strand(List<Entry> recovered) {
+        stranded = recovered;
+    }
+
+    public boolean hasStranded() {
+        return stranded != null;
+    }
+
+    /** Drops all entries, as they do not lead up to the checkpoint from which the replica goes on. */
+    public void clear() {
+        if (stranded != null) {
+            stranded = null;
+            setCommitted(Position.START);
+        }
+        truncateFrom(1);
+    }
+
     public void append(Entry entry) {
+        if (stranded != null) {
+            clear();
+        }
         entries.add(entry);
         changed = true;
     }
@@ -74,17 +134,19 @@ public final class GroupLog {
         changed = true;
     }
 
-    /** Replaces all entries, in one step, with these, which follow the checkpoint. */
-    public void replaceAll(List<Entry> replacement) {
+    /** Writes the entries that follow a checkpoint again, in one step, so that no old segment is needed for them. */
+    public void rewrite(long checkpointIndex, long checkpointBytes, List<Entry> following) {
+        List<Entry> kept = stranded == null ? following : stranded;
         truncateFrom(1);
-        entries.addAll(replacement);
+        entries.addAll(kept);
+        release(checkpointIndex, checkpointBytes + 2 * Entry.sizeBytes(kept));
     }
 
     /** Drops all entries, and notes that the replica has left. */
     public void discard(Position last) {
         raiseFloor(last);
-        state = new HardState(state.term(), state.votedFor(), false, true, state.floor());
-        truncateFrom(1);
+        state = new HardState(state.term(), state.votedFor(), false, true, state.floor(), Position.START);
+        clear();
         release(0, 0);
         markComplete(() -> {});
     }
@@ -110,7 +172,7 @@ public final class GroupLog {
 
     /** Says that a durable checkpoint covers the entries up to the index, and how much log is normal for this group. */
     public void release(long index, long allowanceBytes) {
-        flush();
+        flushAll();
         wal.release(group, index, allowanceBytes);
     }
 
@@ -142,6 +204,8 @@ public final class GroupLog {
         truncateFrom = LogRecord.KEEP_ALL;
         entries = new ArrayList<>();
         changed = false;
+        savedCommitted = state.committed();
+        ticksUnsaved = 0;
         return record;
     }
 }

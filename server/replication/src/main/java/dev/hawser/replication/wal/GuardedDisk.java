@@ -2,6 +2,7 @@ package dev.hawser.replication.wal;
 
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -20,6 +21,16 @@ public final class GuardedDisk {
     public GuardedDisk(Disk disk, Consumer<Throwable> onFailure) {
         this.disk = disk;
         this.onFailure = onFailure;
+    }
+
+    /** Returns a name under which to keep a damaged file, and which nothing that was set aside before has. */
+    public static String nameAside(Disk disk, String name) throws IOException {
+        List<String> taken = disk.list();
+        String aside = name + DAMAGED_SUFFIX;
+        for (int number = 2; taken.contains(aside); number++) {
+            aside = name + "." + number + DAMAGED_SUFFIX;
+        }
+        return aside;
     }
 
     /** Work that needs the disk. */

@@ -13,18 +13,22 @@ import dev.hawser.replication.log.Position;
  * @param floor how far the group's log is known to have reached, though this replica has discarded it, lost it or is still
  *     fetching it. While rejoining it backs no log that ends earlier, or those who were the members back then could
  *     revive the group as it was.
+ * @param committed an entry that this replica holds and knows to be committed. It may lag, as nothing waits for it.
  */
-public record HardState(int term, int votedFor, boolean soleVoter, boolean discarded, Position floor) {
-    public static final HardState NEW = new HardState(0, 0, false, false, Position.START);
+public record HardState(
+        int term, int votedFor, boolean soleVoter, boolean discarded, Position floor, Position committed) {
+    public static final HardState NEW = new HardState(0, 0, false, false, Position.START, Position.START);
 
     void write(ByteWriter out) {
         floor.write(out.writeVarint(term)
                 .writeVarint(votedFor)
                 .writeBoolean(soleVoter)
                 .writeBoolean(discarded));
+        committed.write(out);
     }
 
     static HardState read(ByteReader in) {
-        return new HardState(in.readInt(), in.readInt(), in.readBoolean(), in.readBoolean(), Position.read(in));
+        return new HardState(
+                in.readInt(), in.readInt(), in.readBoolean(), in.readBoolean(), Position.read(in), Position.read(in));
     }
 }

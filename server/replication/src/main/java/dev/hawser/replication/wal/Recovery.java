@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * tail, which was never acknowledged, and one with an intact flush after it is damage. The flushes before damage are the
  * log as it once was, and replicas recover from that as from any old disk. But it is known to be old, so every group is
  * marked as incomplete: nobody can tell whose entries the unreadable flush held.
+ *
+ * <p>A log that ends before its {@link Extent} is damaged too. One that lacks its oldest segments, or that was copied here
+ * and so may be old, is kept as it is, but its groups are marked likewise.
  */
 public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -36,6 +40,7 @@ public final class Recovery {
     private final Map<Integer, HardState> lastStates = new TreeMap<>();
 
     private long lastSequence;
+    private int intactStart;
     private int intactEnd;
     private boolean damaged;
 
@@ -54,7 +59,14 @@ public final class Recovery {
         }
         // Only the very first segment can be torn with nothing before it.
         recovery.damaged |= recovery.lastSequence == 0 && numbers.stream().anyMatch(number -> number > 1);
+        Extent.Found found = Extent.read(disk);
+        recovery.damaged |=
+                found != null && recovery.lastSequence < found.extent().sequence();
+        boolean doubted = recovery.doubt(found);
         recovery.tidy(numbers);
+        if (found == null || doubted || recovery.damaged) {
+            new Extent(recovery.segments.oldestNumber(), recovery.lastSequence).write(disk);
+        }
         return recovery;
     }
 
@@ -66,6 +78,10 @@ public final class Recovery {
     public List<Entry> takeEntries(int group) {
         List<Entry> taken = entries.remove(group);
         return taken == null ? List.of() : taken;
+    }
+
+    public boolean isIncomplete(int group) {
+        return incomplete.contains(group);
     }
 
     Segments segments() {
@@ -97,6 +113,7 @@ public final class Recovery {
                     replay(record);
                 }
                 lastSequence = flush.sequence();
+                intactStart = flush.offset();
                 intactEnd = flush.end();
             }
             offset = flush.end();
@@ -147,13 +164,43 @@ public final class Recovery {
         }
     }
 
+    /** Marks all groups as incomplete if the log may lack something though it can be read, and tells whether it may. */
+    private boolean doubt(Extent.@Nullable Found found) throws IOException {
+        String reason;
+        if (found != null && segments.oldestNumber() > found.extent().oldestSegment()) {
+            reason = "The write-ahead log lacks " + Segments.name(found.extent().oldestSegment());
+            refuseIfIrreplaceable(reason);
+        } else if (found != null && found.copied()) {
+            reason = "The data folder is a copy, and so may be an old one";
+        } else if (found == null && !allGroups().isEmpty()) {
+            reason = "The file that says how far the write-ahead log reaches is missing or damaged";
+        } else if (!lastStates.keySet().containsAll(checkpointIndexes.keySet())) {
+            reason = "The data folder has a checkpoint of which the write-ahead log knows nothing";
+        } else {
+            return false;
+        }
+        if (!damaged) {
+            incomplete.addAll(disk, allGroups());
+            LOG.warn(
+                    "{}. This server's replicas do not vote until they have caught up with the others. A group in which"
+                            + " that holds for most replicas stays stopped: see 'hawser status'.",
+                    reason);
+        }
+        return true;
+    }
+
+    private Set<Integer> allGroups() {
+        Set<Integer> groups = new TreeSet<>(lastStates.keySet());
+        groups.addAll(checkpointIndexes.keySet());
+        return groups;
+    }
+
     private void tidy(List<Long> numbers) throws IOException {
         long lastIntact = segments.newestNumber();
         if (damaged) {
-            refuseIfIrreplaceable();
-            Set<Integer> groups = new TreeSet<>(lastStates.keySet());
-            groups.addAll(checkpointIndexes.keySet());
-            incomplete.addAll(disk, groups);
+            refuseIfIrreplaceable(
+                    "The write-ahead log is damaged after byte " + intactEnd + " of " + Segments.name(lastIntact));
+            incomplete.addAll(disk, allGroups());
             LOG.error(
                     "The write-ahead log is damaged after byte {} of {}. The rest is set aside in *{} files, and"
                             + " will be fetched from the other replicas. A group in which most replicas are damaged stays"
@@ -165,10 +212,13 @@ public final class Recovery {
                 setTailAside(lastIntact);
             }
         }
+        if (lastIntact > 0) {
+            rewriteLastFlush(lastIntact);
+        }
         for (long number : numbers) {
             String name = Segments.name(number);
             if (number > lastIntact && damaged) {
-                disk.rename(name, name + GuardedDisk.DAMAGED_SUFFIX);
+                disk.rename(name, GuardedDisk.nameAside(disk, name));
             } else if (number > lastIntact) {
                 disk.delete(name);
             }
@@ -181,11 +231,23 @@ public final class Recovery {
         disk.syncFolder();
     }
 
-    private void refuseIfIrreplaceable() throws IOException {
+    /**
+     * Its fsync may have failed. Linux then keeps it in the cache but never writes it, so the log would go on behind a hole.
+     * Nothing is written after a failure, so no earlier flush can be like that.
+     */
+    private void rewriteLastFlush(long number) throws IOException {
+        try (Disk.File file = disk.open(Segments.name(number))) {
+            ByteBuffer flush = ByteBuffer.allocate(intactEnd - intactStart);
+            file.read(intactStart, flush);
+            file.write(intactStart, flush.flip());
+            file.sync();
+        }
+    }
+
+    private void refuseIfIrreplaceable(String damage) throws IOException {
         for (Map.Entry<Integer, HardState> group : lastStates.entrySet()) {
             if (group.getValue().soleVoter()) {
-                throw new IOException("The write-ahead log is damaged after byte " + intactEnd + " of "
-                        + Segments.name(segments.newestNumber()) + ", and group " + group.getKey()
+                throw new IOException(damage + ", and group " + group.getKey()
                         + " has no other replica. The log was left as it is. Restore the data folder from a backup.");
             }
         }
@@ -193,7 +255,7 @@ public final class Recovery {
 
     private void setTailAside(long number) throws IOException {
         byte[] bytes = readFile(number);
-        try (Disk.File copy = disk.open(Segments.name(number) + GuardedDisk.DAMAGED_SUFFIX);
+        try (Disk.File copy = disk.open(GuardedDisk.nameAside(disk, Segments.name(number)));
                 Disk.File original = disk.open(Segments.name(number))) {
             copy.write(0, ByteBuffer.wrap(bytes));
             copy.sync();

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
 /** Knows which files make up the log, and which groups still need each. Belongs to the log's loop. */
@@ -46,6 +47,10 @@ final class Segments {
 
     long newestNumber() {
         return oldestFirst.isEmpty() ? 0 : oldestFirst.getLast().number;
+    }
+
+    long oldestNumber() {
+        return oldestFirst.isEmpty() ? 1 : oldestFirst.getFirst().number;
     }
 
     void begin(long number) {
@@ -91,10 +96,11 @@ final class Segments {
     }
 
     /** Returns the groups that keep the log longer than the slack and all allowances together. */
-    Set<Integer> groupsPinning(long slackBytes) {
-        long excessBytes = oldestFirst.stream()
-                        .mapToLong(segment -> segment.bytes)
-                        .sum()
+    Set<Integer> groupsPinning(long slackBytes, int segmentBytes) {
+        // Every start of the server ends a segment, whose file has the full size however little it holds.
+        ToLongFunction<Segment> fileBytes =
+                segment -> segment.number == newestNumber() ? segment.bytes : Math.max(segment.bytes, segmentBytes);
+        long excessBytes = oldestFirst.stream().mapToLong(fileBytes).sum()
                 - releases.values().stream().mapToLong(Release::allowanceBytes).sum()
                 - slackBytes;
         Set<Integer> groups = new TreeSet<>();
@@ -103,7 +109,7 @@ final class Segments {
                 break;
             }
             groups.addAll(groupsNeeding(segment));
-            excessBytes -= segment.bytes;
+            excessBytes -= fileBytes.applyAsLong(segment);
         }
         return groups;
     }

@@ -29,6 +29,7 @@ public final class WriteAheadLog {
 
     private final GuardedDisk guarded;
     private final Loop loop;
+    private final Loop background;
     private final ReplicationSettings settings;
     private final IntConsumer onPinning;
     private final Segments segments;
@@ -46,6 +47,7 @@ public final class WriteAheadLog {
     private long offset;
     private long sequence;
     private boolean sealPlanned;
+    private boolean extentPlanned;
     private boolean closed;
 
     private record Write(
@@ -61,6 +63,7 @@ public final class WriteAheadLog {
             IntConsumer onPinning) {
         this.guarded = guarded;
         this.loop = loop;
+        this.background = background;
         this.settings = settings;
         this.onPinning = onPinning;
         this.segments = recovered.segments();
@@ -79,7 +82,7 @@ public final class WriteAheadLog {
     void release(int group, long index, long allowanceBytes) {
         submit(null, () -> {
             segments.release(group, index, allowanceBytes);
-            segments.takeUnneeded().forEach(spares::retire);
+            retireUnneeded();
         });
     }
 
@@ -101,7 +104,7 @@ public final class WriteAheadLog {
                 }));
     }
 
-    /** Writes what is waiting, and closes the file. Any thread may call it. */
+    /** Writes what is waiting, closes the file, and leaves the extent to the background loop. Any thread may call it. */
     public CompletableFuture<Void> close() {
         return CompletableFuture.runAsync(
                 () -> {
@@ -111,6 +114,7 @@ public final class WriteAheadLog {
                     if (sealPlanned && !closed) {
                         guarded.attempt(disk -> writeFlush(disk, List.of()));
                     }
+                    noteExtent();
                     closed = true;
                     spares.close();
                     try {
@@ -170,6 +174,7 @@ public final class WriteAheadLog {
         if (!records.isEmpty()) {
             writeFlush(disk, records);
             planSeal();
+            planExtent();
         }
         tasks.forEach(Runnable::run);
     }
@@ -206,8 +211,36 @@ public final class WriteAheadLog {
                 .forEach((group, state) -> opening.add(new LogRecord(group, state, LogRecord.KEEP_ALL, List.of())));
         opening.addAll(records);
         append(beginSegment(disk), encode(opening), records);
-        segments.takeUnneeded().forEach(spares::retire);
-        segments.groupsPinning(SLACK_FACTOR * settings.checkpointLogBytes()).forEach(onPinning::accept);
+        retireUnneeded();
+        segments.groupsPinning(SLACK_FACTOR * settings.checkpointLogBytes(), settings.segmentBytes())
+                .forEach(onPinning::accept);
+    }
+
+    /** The extent goes first, or the next start could take a retired segment for a lost one. */
+    private void retireUnneeded() {
+        List<String> unneeded = segments.takeUnneeded();
+        if (!unneeded.isEmpty()) {
+            noteExtent();
+            unneeded.forEach(spares::retire);
+        }
+    }
+
+    private void planExtent() {
+        if (!extentPlanned) {
+            extentPlanned = true;
+            loop.schedule(settings.extentDelayMicros(), () -> {
+                extentPlanned = false;
+                noteExtent();
+            });
+        }
+    }
+
+    /** No commit waits for this. After a failure it writes nothing, as the last flush may not be durable. */
+    private void noteExtent() {
+        if (!closed) {
+            var extent = new Extent(segments.oldestNumber(), sequence);
+            background.execute(() -> guarded.attempt(extent::write));
+        }
     }
 
     /** Returns bytes that are good until the next call. */

@@ -18,6 +18,11 @@ public interface Disk {
     /** Opens a file, and creates it if it is missing. */
     File open(String name) throws IOException;
 
+    /** Returns when a file was created, which a rename leaves as it is and a copy does not, or 0 if that is not known. */
+    default long birthMillis(String name) throws IOException {
+        return 0;
+    }
+
     /** Replaces {@code to} in one step. */
     void rename(String from, String to) throws IOException;
 

@@ -9,14 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A folder of the real file system, which only one server at a time may use. Any thread may call it. */
 public final class FileDisk implements Disk, Closeable {
     private static final String LOCK_NAME = "lock";
+    private static final String PROBE_NAME = "birth-probe";
 
     /**
      * Linux caches a file in pieces as large as the writes that made it, and each later write and sync goes through a
@@ -29,6 +33,7 @@ public final class FileDisk implements Disk, Closeable {
 
     private final Path folder;
     private final FileChannel lock;
+    private volatile @Nullable Boolean keepsBirths;
 
     private FileDisk(Path folder, FileChannel lock) {
         this.folder = folder;
@@ -94,6 +99,34 @@ public final class FileDisk implements Disk, Closeable {
     public File open(String name) throws IOException {
         return new OpenFile(FileChannel.open(
                 folder.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+    }
+
+    @Override
+    public long birthMillis(String name) throws IOException {
+        Boolean keeps = keepsBirths;
+        if (keeps == null) {
+            keeps = probeBirths();
+            keepsBirths = keeps;
+        }
+        return keeps ? creationMillis(folder.resolve(name)) : 0;
+    }
+
+    /** Where the file system or the JDK knows no time of birth, the JDK gives that of the last change in its place. */
+    private synchronized boolean probeBirths() throws IOException {
+        Path probe = folder.resolve(PROBE_NAME);
+        Files.deleteIfExists(probe);
+        Files.createFile(probe);
+        long birth = creationMillis(probe);
+        Files.setLastModifiedTime(probe, FileTime.fromMillis(birth + 60_000));
+        boolean stays = creationMillis(probe) == birth;
+        Files.delete(probe);
+        return stays;
+    }
+
+    private static long creationMillis(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class)
+                .creationTime()
+                .toMillis();
     }
 
     @Override

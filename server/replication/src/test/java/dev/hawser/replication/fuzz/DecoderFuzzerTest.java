@@ -8,6 +8,7 @@ import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Operation;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Terms;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import java.util.Arrays;
@@ -42,7 +43,8 @@ class DecoderFuzzerTest {
                 new Message.TakeOver(POSITION),
                 new Message.Readmit(-7, 9),
                 new Message.Replaced(-7),
-                new Message.Offer(new Message.Beat(1, POSITION, 9, 5, true), POSITION, 100, 12),
+                new Message.Offer(
+                        new Message.Beat(1, POSITION, 9, 5, true), POSITION, Terms.NONE.after(POSITION), 100, 12),
                 new Message.Fetch(9, 50, 10),
                 new Message.Piece(9, 50, new byte[10]),
                 new Message.Spoiled(9))) {
@@ -56,7 +58,7 @@ class DecoderFuzzerTest {
 
     @Test
     void segmentsAreDecodedOrRefused() {
-        var record = new ByteWriter().writeRaw(new byte[] {5, 3, 1, 0, 0, 0, 0, 0});
+        var record = new ByteWriter().writeRaw(new byte[] {5, 3, 1, 0, 0, 0, 0, 2, 7, 0});
         Entry.writeAll(ENTRIES, record);
 
         fuzz(DecoderFuzzer.FLUSH_PAYLOAD, record.toArray());
@@ -68,6 +70,7 @@ class DecoderFuzzerTest {
         var header = new ByteWriter().writeString("hawser checkpoint").writeRaw(new byte[] {1, 0, 2, 9, 0});
         MEMBERS.write(header);
         new Admissions(Map.of(2, 7L)).write(header);
+        Terms.NONE.after(POSITION).write(header);
 
         fuzz(DecoderFuzzer.CHECKPOINT_HEADER, header.toArray());
         assertNoticesEveryChangedByte(DecoderFuzzer.RAW_CHECKPOINT, DecoderFuzzer.checkpoint(header.toArray()));

@@ -18,6 +18,11 @@ public final class History {
         return applied.size();
     }
 
+    /** Forgets the later commands, as an operator has accepted their loss. */
+    public void giveUpAfter(int count) {
+        applied.subList(count, applied.size()).clear();
+    }
+
     void onApplied(int server, int ordinal, long index, long id) {
         var command = new Applied(index, id);
         if (ordinal == applied.size()) {

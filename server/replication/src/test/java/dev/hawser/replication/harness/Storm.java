@@ -126,7 +126,7 @@ public final class Storm {
         int other = 1 + random.nextInt(cluster.nodes().size());
         switch (kinds.get(random.nextInt(kinds.size()))) {
             case 0 -> node.crash();
-            case 1 -> node.restart();
+            case 1 -> restart(node);
             case 2 -> cluster.leader(group).ifPresent(Node::restart);
             case 3 -> node.disk().cutPowerAfter(random.nextInt(40), node::crash);
             case 4 ->
@@ -176,6 +176,21 @@ public final class Storm {
         }
     }
 
+    /** Now and then an fsync has failed just before, and the system's cache outlives the process. */
+    private void restart(Node node) {
+        if (node.isUp() && random.nextInt(4) == 0) {
+            node.disk().failNextSync();
+            cluster.scheduler().runFor(random.nextLong(100_000));
+            node.disk().setFailing(false);
+            node.diskFailures().clear();
+            node.disk().cutPowerAfter(-1, () -> {});
+            node.kill();
+            node.start();
+        } else {
+            node.restart();
+        }
+    }
+
     private void partition() {
         int side = random.nextInt();
         cluster.network().drop(packet -> (side >> packet.from() & 1) != (side >> packet.to() & 1));
@@ -220,13 +235,19 @@ public final class Storm {
         if (random.nextInt(3) == 0 && !files.isEmpty()) {
             String name = files.get(random.nextInt(files.size()));
             int size = node.disk().get(name).length;
-            if (size > 0) {
+            if (size > 0 && random.nextInt(3) == 0) {
+                node.crash();
+                node.disk().cutShort(name, random.nextInt(size));
+            } else if (size > 0) {
                 node.disk().flipBit(name, random.nextInt(size));
             }
             node.restart();
         } else {
             MemoryDisk backup = backups.get(node.id());
-            node.restartWith(backup == null || random.nextBoolean() ? new MemoryDisk() : backup.copy());
+            node.restartWith(
+                    backup == null || random.nextBoolean()
+                            ? new MemoryDisk()
+                            : random.nextInt(4) == 0 ? backup.copyOfFiles() : backup.copy());
         }
     }
 

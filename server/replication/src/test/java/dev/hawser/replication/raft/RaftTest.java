@@ -14,14 +14,20 @@ import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Message;
+import dev.hawser.replication.wal.GroupLog;
 import dev.hawser.replication.wal.GuardedDisk;
+import dev.hawser.replication.wal.HardState;
+import dev.hawser.replication.wal.Recovery;
+import dev.hawser.replication.wal.WriteAheadLog;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The remedies for what {@link LibraryBugsTest} shows, where the stories of the replicas do not need them already. */
 class RaftTest {
     @Test
-    void entriesAreCommittedAcrossTheLibrarysOwnSnapshot() {
+    void entriesAreCommittedAcrossTheLibrarysOwnSnapshot() throws IOException {
         var cluster = Cluster.of(3);
         long index = Integer.MAX_VALUE - 10L;
         restartFromCheckpoint(cluster, index);
@@ -36,7 +42,7 @@ class RaftTest {
     }
 
     @Test
-    void aLeaderThatStartedJustBeforeTheLibrarysSnapshotHasNoHolesInItsLog() {
+    void aLeaderThatStartedJustBeforeTheLibrarysSnapshotHasNoHolesInItsLog() throws IOException {
         var cluster = Cluster.of(3);
         MemoryDisk backup = cluster.node(3).disk().copy();
         restartFromCheckpoint(cluster, cluster.settings().checkpointEntries() - 8);
@@ -146,15 +152,23 @@ class RaftTest {
                 .isBetween(500L, 510L);
     }
 
-    private static void restartFromCheckpoint(Cluster cluster, long index) {
+    private static void restartFromCheckpoint(Cluster cluster, long index) throws IOException {
         cluster.nodes().forEach(Node::crash);
         var header = new CheckpointHeader(0, new Position(1, index), 0, new Members(List.of(1, 2, 3), List.of()));
         for (Node node : cluster.nodes()) {
             var disk = new MemoryDisk();
             var loop = new FakeLoop(cluster.scheduler());
-            var files = new CheckpointFolder(new GuardedDisk(disk, failure -> {}), loop, 1 << 30).filesOf(0, 0, loop);
+            var guarded = new GuardedDisk(disk, failure -> {});
+            // A checkpoint that the log knows nothing of would count as damage.
+            var wal = new WriteAheadLog(
+                    Recovery.read(disk, Map.of()), guarded, loop, loop, cluster.settings(), group -> {});
+            var log = new GroupLog(wal, 0, HardState.NEW);
+            log.setVote(1, 0);
+            log.flush();
+            var files = new CheckpointFolder(guarded, loop, 1 << 30).filesOf(0, 0, loop);
             files.awaitTurn(() -> files.write(header, node.ledger().checkpoint(), stored -> {}));
             cluster.runMillis(10);
+            loop.kill();
             node.restartWith(disk);
         }
     }

@@ -100,7 +100,7 @@ class ForgeryTest {
         MemoryDisk disk = diskBefore(number);
         disk.put(Segments.name(number), segment);
         List<Entry> entries = Recovery.read(disk, Map.of()).takeEntries(0);
-        assertThat(disk.list()).allMatch(name -> name.matches("wal-\\d+"));
+        assertThat(disk.list()).allMatch(name -> name.matches("wal-\\d+|log-extent"));
         return entries.stream()
                 .map(entry -> ((Operation.Part) entry.operation()).bytes())
                 .toList();

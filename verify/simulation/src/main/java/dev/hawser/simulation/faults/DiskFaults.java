@@ -64,7 +64,8 @@ final class DiskFaults {
 
     private void rollBack(SimulatedServer server) {
         note(server + " gets an old disk");
-        SimulatedDisk old = oldDisks.getOrDefault(server.id(), server.disk()).copy();
+        SimulatedDisk kept = oldDisks.getOrDefault(server.id(), server.disk());
+        SimulatedDisk old = dice.chance(0.7) ? kept.copy() : kept.copyOfFiles();
         keepCopy(server);
         server.swapDisk(old);
     }
@@ -73,11 +74,15 @@ final class DiskFaults {
     private void corrupt(SimulatedServer server) {
         if (dice.chance(0.5)) {
             server.cutPower();
+            if (dice.chance(0.3)) {
+                note(server + "'s disk has lost the end of " + server.disk().cutShort());
+                return;
+            }
         }
         note(server + "'s disk is corrupt in " + server.disk().corrupt());
     }
 
-    /** The disk fails until an operator mends it and reboots the host. */
+    /** The disk fails until an operator mends it, and reboots the host or only restarts the server. */
     private Runnable ail() {
         SimulatedServer server = ambush.victim(cluster.stores());
         SimulatedDisk disk = server.disk();
@@ -87,7 +92,11 @@ final class DiskFaults {
         disk.setAilment(ailment);
         return () -> {
             disk.setAilment(SimulatedDisk.Ailment.NONE);
-            server.cutPower();
+            if (dice.chance(0.5)) {
+                server.cutPower();
+            } else {
+                server.kill();
+            }
             server.start();
         };
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Content {
     private static final int SECTOR_BYTES = 512;
 
+    final long birthMillis;
     private Image cached;
     private final Image durable;
     private final List<Edit> unsynced = new ArrayList<>();
@@ -18,17 +19,18 @@ final class Content {
     /** A write, or with no bytes, a truncation. */
     private record Edit(int position, byte @Nullable [] bytes) {}
 
-    Content() {
-        this(new Image());
+    Content(long birthMillis) {
+        this(new Image(), birthMillis);
     }
 
-    private Content(Image durable) {
+    private Content(Image durable, long birthMillis) {
+        this.birthMillis = birthMillis;
         this.durable = durable;
         this.cached = durable.copy();
     }
 
-    Content durableCopy() {
-        return new Content(durable.copy());
+    Content durableCopy(long birthMillis) {
+        return new Content(durable.copy(), birthMillis);
     }
 
     int size() {
@@ -55,6 +57,26 @@ final class Content {
     void sync() {
         unsynced.forEach(durable::apply);
         unsynced.clear();
+    }
+
+    /** Does what Linux does when a sync fails: the writes can still be read, but no later sync makes them durable. */
+    void failSync() {
+        unsynced.removeIf(edit -> edit.bytes() != null);
+    }
+
+    /** Cuts off the later half of the bytes in use, as a copy that ran out of room would. */
+    void cutShort() {
+        sync();
+        durable.apply(new Edit(bytesInUse() / 2, null));
+        cached = durable.copy();
+    }
+
+    private int bytesInUse() {
+        int used = durable.size;
+        while (used > 0 && durable.bytes[used - 1] == 0) {
+            used--;
+        }
+        return used;
     }
 
     /** Keeps none, all or any sectors of what was not synced, and may cut a write short within a sector. */
@@ -84,10 +106,7 @@ final class Content {
     /** Flips a bit among the bytes in use, or zeroes a run of them. */
     void corrupt(Dice dice) {
         sync();
-        int used = durable.size;
-        while (used > 0 && durable.bytes[used - 1] == 0) {
-            used--;
-        }
+        int used = bytesInUse();
         if (used > 0) {
             int position = dice.between(0, used - 1);
             if (dice.chance(0.5)) {

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class SimulatedDisk {
     private final Map<String, Content> names = new TreeMap<>();
     private final List<Relink> unsyncedNames = new ArrayList<>();
     private Ailment ailment = Ailment.NONE;
+    private long clockMillis;
     private int changesBeforeTrap;
     private @Nullable Runnable trap;
 
@@ -89,8 +91,19 @@ public final class SimulatedDisk {
 
     /** Returns what a snapshot of the volume would hold. */
     public SimulatedDisk copy() {
+        return copy(true);
+    }
+
+    /** Returns what a copy of each file would hold. Those files are born anew. */
+    public SimulatedDisk copyOfFiles() {
+        return copy(false);
+    }
+
+    private SimulatedDisk copy(boolean keepsBirths) {
         var copy = new SimulatedDisk(dice.fork());
-        durableNames.forEach((name, content) -> copy.names.put(name, content.durableCopy()));
+        copy.clockMillis = clockMillis + 1;
+        durableNames.forEach((name, content) ->
+                copy.names.put(name, content.durableCopy(keepsBirths ? content.birthMillis : copy.clockMillis)));
         copy.durableNames.putAll(copy.names);
         return copy;
     }
@@ -102,6 +115,16 @@ public final class SimulatedDisk {
         }
         Map.Entry<String, Content> file = dice.pick(List.copyOf(names.entrySet()));
         file.getValue().corrupt(dice);
+        return file.getKey();
+    }
+
+    /** Cuts one file short, and returns its name. */
+    public String cutShort() {
+        if (names.isEmpty()) {
+            return "nothing";
+        }
+        Map.Entry<String, Content> file = dice.pick(List.copyOf(names.entrySet()));
+        file.getValue().cutShort();
         return file.getKey();
     }
 
@@ -122,10 +145,15 @@ public final class SimulatedDisk {
             Content content = names.get(name);
             if (content == null) {
                 beforeChange(Ailment.FULL);
-                content = new Content();
+                content = new Content(++clockMillis);
                 relink(new Relink(null, name, content));
             }
             return new OpenFile(this, content);
+        }
+
+        @Override
+        public long birthMillis(String name) {
+            return Objects.requireNonNull(names.get(name)).birthMillis;
         }
 
         @Override
@@ -199,7 +227,12 @@ public final class SimulatedDisk {
 
         @Override
         public void sync() throws IOException {
-            disk.beforeChange(Ailment.FAILING_SYNC);
+            try {
+                disk.beforeChange(Ailment.FAILING_SYNC);
+            } catch (IOException failure) {
+                content.failSync();
+                throw failure;
+            }
             content.sync();
         }
 

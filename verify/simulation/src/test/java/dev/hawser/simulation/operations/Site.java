@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
@@ -169,6 +170,21 @@ final class Site {
         disks.put(id, new SimulatedDisk(dice.fork()));
     }
 
+    void swapDisks(int one, int other) {
+        SimulatedDisk first = disk(one);
+        disks.put(one, disk(other));
+        disks.put(other, first);
+    }
+
+    void putDisk(int id, SimulatedDisk disk) {
+        disks.put(id, disk);
+    }
+
+    /** Returns the server's folder, as a tool sees it. */
+    Disk folder(int id) {
+        return disk(id).mount(newProcess("tool"));
+    }
+
     Directory savedDirectory(int id) throws IOException {
         return Objects.requireNonNull(new DirectoryFile(disk(id).mount(newProcess("tool"))).load());
     }
@@ -273,7 +289,7 @@ final class Site {
         wipe(id);
     }
 
-    private SimulatedDisk disk(int id) {
+    SimulatedDisk disk(int id) {
         return Objects.requireNonNull(disks.get(id));
     }
 

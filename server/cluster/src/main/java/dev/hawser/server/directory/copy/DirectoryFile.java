@@ -34,8 +34,18 @@ public final class DirectoryFile {
 
     private final Disk disk;
 
+    /** The server for which the folder has yet to be labelled, or 0. */
+    private int unlabelledFor;
+
     public DirectoryFile(Disk disk) {
         this.disk = disk;
+    }
+
+    /** Returns a file whose first save labels the folder, as a new server does not know its cluster before that. */
+    public static DirectoryFile labellingFor(int server, Disk disk) {
+        var file = new DirectoryFile(disk);
+        file.unlabelledFor = server;
+        return file;
     }
 
     /** Tells whether a copy was ever written here, whole or not. */
@@ -57,6 +67,10 @@ public final class DirectoryFile {
     }
 
     public void save(Directory directory) throws IOException {
+        if (unlabelledFor != 0) {
+            new FolderLabel(directory.cluster(), unlabelledFor).claim(disk);
+            unlabelledFor = 0;
+        }
         var body = new ByteWriter();
         directory.write(body);
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size());

@@ -21,6 +21,11 @@ public record TimedDisk(Disk disk, Meters meters) implements Disk {
     }
 
     @Override
+    public long birthMillis(String name) throws IOException {
+        return disk.birthMillis(name);
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         disk.rename(from, to);
     }

@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.log.Position;
 import java.util.List;
 
 /** Counts what is proposed, and replicates nothing. */
@@ -26,6 +27,14 @@ final class NotingReplica implements Replica {
     public ReplicaStatus status() {
         throw new UnsupportedOperationException();
     }
+
+    @Override
+    public Position committed() {
+        return Position.START;
+    }
+
+    @Override
+    public void stop() {}
 
     @Override
     public void discard() {}

@@ -1,0 +1,60 @@
+package dev.hawser.server.directory.copy;
+
+import dev.hawser.replication.world.Disk;
+import dev.hawser.server.directory.Directory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says whose a data folder is. On another server's folder a server would discard replicas that it was never given, and
+ * on another cluster's it could win elections with that cluster's log.
+ *
+ * <p>It is the name of an empty file, so it cannot be torn or rot. It is made before the first log.
+ */
+public record FolderLabel(long cluster, int server) {
+    private static final Pattern NAME = Pattern.compile("server-(\\d{1,9})-of-([0-9a-f]{16})");
+
+    /** Returns the label, or null if the folder has neither one nor any replica's files. */
+    public static @Nullable FolderLabel read(Disk disk) throws IOException {
+        List<String> names = disk.list();
+        List<Matcher> labels =
+                names.stream().map(NAME::matcher).filter(Matcher::matches).toList();
+        if (labels.size() > 1) {
+            throw new IOException("it holds the files of more than one server: %s"
+                    .formatted(names.stream().filter(NAME.asMatchPredicate()).toList()));
+        }
+        if (labels.size() == 1) {
+            Matcher label = labels.get(0);
+            return new FolderLabel(Long.parseUnsignedLong(label.group(2), 16), Integer.parseInt(label.group(1)));
+        }
+        if (names.stream().anyMatch(name -> name.startsWith("wal-") || name.startsWith("group-"))) {
+            throw new IOException(
+                    "it holds a log or checkpoints, but not the file 'server-ID-of-CLUSTER' that says whose"
+                            + " they are. Put that file back, or use an empty folder");
+        }
+        return null;
+    }
+
+    /** Labels a folder that has no label, and refuses one that has another. */
+    public void claim(Disk disk) throws IOException {
+        FolderLabel found = read(disk);
+        if (found == null) {
+            disk.open(String.format(Locale.ROOT, "server-%d-of-%016x", server, cluster))
+                    .close();
+        } else if (!found.equals(this)) {
+            throw new IOException(
+                    ("it belongs to %s, and this is %s. Nothing in it was changed. Check the server's id, and"
+                                    + " which volume it was given")
+                            .formatted(found.describe(), describe()));
+        }
+        disk.syncFolder();
+    }
+
+    private String describe() {
+        return "server %d of cluster %s".formatted(server, Directory.nameOf(cluster));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.hawser.server;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster time at which a store last ran. After a blackout the logs alone would give the time of the groups that can
+ * elect a leader, and those may have been down for long before it.
+ *
+ * <p>The file has two slots in sectors of their own, which are written in turn, so a loss of power tears one at most.
+ * Each has a time (8 bytes) and its checksum (4).
+ */
+final class ClockFile {
+    /** How often the time is saved, and so how far back it can go. */
+    static final int PERIOD_TICKS = 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ClockFile.class);
+    private static final String NAME = "clock";
+    private static final int SLOT_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int SECOND_SLOT = 512;
+
+    private final Disk disk;
+    private final Loop diskLoop;
+    private final AtomicBoolean saving = new AtomicBoolean();
+    private int nextSlot;
+    private boolean named;
+
+    ClockFile(Disk disk, Loop diskLoop) {
+        this.disk = disk;
+        this.diskLoop = diskLoop;
+    }
+
+    /** Returns the latest time that was saved, or 0. It blocks. */
+    long load() throws IOException {
+        if (!disk.list().contains(NAME)) {
+            return 0;
+        }
+        try (Disk.File file = disk.open(NAME)) {
+            long first = read(file, 0);
+            long second = read(file, SECOND_SLOT);
+            nextSlot = first > second ? SECOND_SLOT : 0;
+            return Math.max(first, second);
+        }
+    }
+
+    /** Starts saving the time, unless the disk is still busy with the last. */
+    void save(long time) {
+        if (saving.compareAndSet(false, true)) {
+            diskLoop.execute(() -> {
+                try {
+                    write(time);
+                } catch (IOException failure) {
+                    // The write-ahead log reports a disk that has failed.
+                    LOG.debug("Cannot save the time", failure);
+                }
+                saving.set(false);
+            });
+        }
+    }
+
+    private void write(long time) throws IOException {
+        try (Disk.File file = disk.open(NAME)) {
+            file.write(
+                    nextSlot,
+                    ByteBuffer.allocate(SLOT_BYTES)
+                            .putLong(time)
+                            .putInt(checksum(time))
+                            .flip());
+            file.sync();
+        }
+        nextSlot = SECOND_SLOT - nextSlot;
+        if (!named) {
+            disk.syncFolder();
+            named = true;
+        }
+    }
+
+    private static long read(Disk.File file, int slot) throws IOException {
+        if (file.size() < slot + SLOT_BYTES) {
+            return 0;
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(SLOT_BYTES);
+        file.read(slot, bytes);
+        long time = bytes.getLong(0);
+        return bytes.getInt(Long.BYTES) == checksum(time) ? time : 0;
+    }
+
+    private static int checksum(long time) {
+        var crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(time).array());
+        return (int) crc.getValue();
+    }
+}

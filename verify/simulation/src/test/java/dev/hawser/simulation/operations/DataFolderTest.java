@@ -1,0 +1,169 @@
+package dev.hawser.simulation.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.replication.world.Disk;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Founding;
+import dev.hawser.simulation.world.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Operators who mix up, copy and tidy data folders. */
+class DataFolderTest {
+    @Test
+    void serversRefuseEachOthersFoldersAndChangeNothing() throws IOException {
+        var site = Site.running(1, 3, "", "", "");
+        site.crash(1, 2, 3);
+        List<String> files = site.folder(3).list();
+        site.swapDisks(2, 3);
+
+        assertThatThrownBy(() -> site.start(2)).hasMessageContaining("it belongs to server 3");
+
+        assertThat(site.folder(2).list()).isEqualTo(files);
+        site.swapDisks(2, 3);
+        List.of(1, 2, 3).forEach(site::start);
+        assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @Test
+    void aLogIsRefusedBesideAnotherClustersDirectory() throws IOException {
+        var site = Site.ofThree();
+        site.crash(2, 3);
+        site.wipe(3);
+        site.found(3, new Founding(78, site.members(), 3, 6));
+        site.saveDirectory(2, site.savedDirectory(3));
+
+        assertThatThrownBy(() -> site.start(2)).hasMessageContaining("it belongs to server 2 of cluster");
+    }
+
+    @Test
+    void aLogThatDoesNotSayWhoseItIsIsRefused() throws IOException {
+        var site = Site.ofThree();
+        site.crash(2);
+        remove(site.folder(2), "directory.*|server-.*");
+
+        assertThatThrownBy(() -> site.start(2)).hasMessageContaining("says whose they are");
+        assertThatThrownBy(() -> site.found(2, new Founding(78, site.members(), 3, 6)))
+                .hasMessageContaining("says whose they are");
+    }
+
+    @Test
+    void noClusterIsFoundedOverALogWhoseDirectoryIsMissing() throws IOException {
+        var site = Site.ofThree();
+        site.crash(2);
+        remove(site.folder(2), "directory.*");
+
+        assertThatThrownBy(() -> site.found(2, new Founding(78, site.members(), 3, 6)))
+                .hasMessageContaining("already belongs to");
+
+        site.start(2);
+        assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @Test
+    void copiedFoldersStartOnlyWithAnOperatorsConsentAndLoseNothing() {
+        var site = Site.ofThree();
+        site.create(1, "yard");
+        site.crash(1, 2, 3);
+        for (int id = 1; id <= 3; id++) {
+            site.putDisk(id, site.disk(id).copyOfFiles());
+            site.start(id);
+        }
+        site.runFor(10);
+
+        assertThat(site.status().problems()).hasSize(7).allMatch(problem -> problem.contains("copied folders"));
+
+        site.admin("force-rejoin", Order.forGroup(null));
+        site.settle();
+        assertThat(site.list(1)).containsExactly("yard");
+    }
+
+    @Test
+    void aServerThatHasLeftDiscardsTheReplicasOnItsOldDisk() {
+        var site = Site.running(3, 2, "", "", "", "");
+        SimulatedDisk old = site.disk(3).copy();
+        site.admin("drain", Order.forServer(3));
+        site.settle();
+        site.crash(3);
+
+        site.putDisk(3, old);
+        site.start(3);
+
+        assertThat(site.settle().problems()).isEmpty();
+        assertThat(site.groupsOn(3)).isEmpty();
+    }
+
+    @Test
+    void aReplicaThatARolledBackDirectoryKnowsNothingOfIsKeptAndReported() {
+        var site = Site.ofThree();
+        List<SimulatedDisk> old =
+                List.of(site.disk(1).copy(), site.disk(2).copy(), site.disk(3).copy());
+        site.add(4, "");
+        site.settle();
+        List<Integer> held = site.groupsOn(4);
+        site.crash(1, 2, 3, 4);
+        for (int id = 1; id <= 3; id++) {
+            site.putDisk(id, old.get(id - 1));
+            site.start(id);
+        }
+        site.settle();
+        for (int i = 0; i < 60; i++) {
+            site.create(1, "share" + i);
+        }
+
+        site.start(4);
+        site.runFor(20);
+
+        assertThat(site.groupsOn(4)).containsAll(held);
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("server 4"));
+    }
+
+    @Test
+    void aReplicaWithCommitsThatAForcedGroupLostStopsAndIsReported() {
+        var site = Site.running(3, 1, "", "", "");
+        site.crash(3);
+        site.runFor(3);
+        site.create(1, "lost");
+        site.runFor(1);
+        site.crash(1, 2);
+        site.wipe(2);
+        site.start(2);
+        site.start(3);
+        site.runFor(3);
+        site.admin("force-rejoin", Order.forGroup(null));
+        site.awaitStatus(status -> status.groups().stream().allMatch(group -> group.leader() != 0));
+
+        site.start(1);
+        site.runFor(10);
+
+        assertThat(site.status().problems()).anyMatch(problem -> problem.startsWith("server 1 "));
+        assertThat(site.server(1).isReady()).isFalse();
+    }
+
+    @Test
+    void aHolderThatRunsWithoutTheRoleOfAStoreIsNotReadyAndIsReported() {
+        var site = Site.ofThree();
+        site.stop(3);
+        site.makeGatewayOnly(3);
+        site.start(3);
+        site.runFor(10);
+
+        ClusterStatus status = site.status();
+
+        assertThat(status.problems()).anyMatch(problem -> problem.contains("server 3 runs without the role 'store'"));
+        assertThat(site.server(3).isReady()).isFalse();
+    }
+
+    private static void remove(Disk folder, String pattern) throws IOException {
+        for (String name : folder.list()) {
+            if (name.matches(pattern)) {
+                folder.delete(name);
+            }
+        }
+        folder.syncFolder();
+    }
+}
