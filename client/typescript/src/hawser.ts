@@ -5,6 +5,7 @@ import { Engine } from './engine.js';
 import {
   AbortedError,
   CommittedNotInViewError,
+  InDoubtError,
   NoSuchShareError,
   OutcomeUnknownError,
   RefusedError,
@@ -192,6 +193,7 @@ export class Hawser {
    * Calls the watcher after each change to an open share from now on. One call may stand for several commits, never for
    * part of one. What it throws is logged to the console, and it stays subscribed. It is also called when a share becomes
    * unavailable or is deleted. When an unavailable one is back, its changes are those since the watcher last saw it.
+   * A share that has been opened, also again after a close, comes with all its objects as added.
    */
   watch(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
     let seen = this.snapshot();
@@ -224,15 +226,27 @@ export class Hawser {
     };
   }
 
-  /** Gives the listener the query's result now, and again whenever something that the query read has changed. */
-  liveQuery<T>(query: (context: ReadContext) => T, listener: (result: T) => void): Unsubscribe {
+  /**
+   * Gives the listener the query's result now, and again whenever something that the query read has changed.
+   *
+   * @param onNoResult is given what the query threw on meeting a doubt or an unavailable share. Stop showing the last result then, as
+   * it does not fit those of other queries. The listener is called again when there is a new one.
+   */
+  liveQuery<T>(
+    query: (context: ReadContext) => T,
+    listener: (result: T) => void,
+    onNoResult = (obstacle: unknown): void => {
+      if (!(obstacle instanceof InDoubtError)) throw obstacle;
+    },
+  ): Unsubscribe {
     const live = new LiveQuery(query);
     let delivered: unknown;
     const refresh = () => {
       const result = live.resultIn(this.snapshot());
-      if (!result || result === delivered) return;
+      if (result === delivered) return;
       delivered = result;
-      listener(result.value);
+      if ('obstacle' in result) onNoResult(result.obstacle);
+      else listener(result.value);
     };
     refresh();
     return this.watch(refresh);

@@ -11,7 +11,7 @@ import {
   useState,
   useSyncExternalStore,
 } from 'react';
-import { ShareDeletedError, ShareUnavailableError } from './errors.js';
+import { ShareDeletedError } from './errors.js';
 import type { ConnectionState } from './connection/connection.js';
 import { type ConnectOptions, Hawser } from './hawser.js';
 import type { Share } from './share.js';
@@ -103,8 +103,8 @@ function useOpened<T extends { close(): void }>(
 
 /**
  * Returns the query's result, and renders again when something that it read changes. All the components of one render
- * see the same commits. While the query meets a doubt it keeps its last result, or gives undefined if it has had none.
- * It also gives undefined while a share that it reads is unavailable, which `useUnavailableShares` tells.
+ * see the same commits. It gives undefined while the query meets a doubt, or reads a share that is unavailable, which
+ * `useUnavailableShares` tells. A query that catches those errors can give what is readable.
  *
  * @param dependencies what the query uses from outside, as for `useMemo`
  */
@@ -115,15 +115,7 @@ export function useLiveQuery<T>(
 ): T | undefined {
   const live = useMemo(() => new LiveQuery(query), [hawser, ...dependencies]);
   const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
-  const read = () => {
-    try {
-      return live.resultIn(hawser.snapshot())?.value;
-    } catch (failure) {
-      // An error boundary would not render the component again when the share is back.
-      if (failure instanceof ShareUnavailableError) return undefined;
-      throw failure;
-    }
-  };
+  const read = () => live.resultIn(hawser.snapshot()).value;
   return useSyncExternalStore(subscribe, read, read);
 }
 

@@ -186,11 +186,13 @@ test('half a surrogate pair is refused in values and in names, and harms nothing
 test('a transaction with more items than a gateway takes is refused, and not sent', async () => {
   const hawser = await cluster.connect();
   const numbers = (await hawser.create('items')).set('numbers', 'integer');
-  const body = (tx: Transaction) => {
-    for (let i = 0; i < 249_999; i++) numbers.delete(tx, i);
+  const deleting = (count: number) => (tx: Transaction) => {
+    for (let i = 0; i < count; i++) numbers.delete(tx, i);
   };
 
-  expect(await hawser.tryTransact(body)).toMatchObject({ status: 'refused', reason: 'tooLarge' });
+  // The share counts as two more.
+  for (const count of [250_000, 249_999])
+    expect(await hawser.tryTransact(deleting(count))).toMatchObject({ status: 'refused', reason: 'tooLarge' });
 });
 
 test('connecting gives up on a token function that never answers', async () => {

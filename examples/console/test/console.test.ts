@@ -1,8 +1,10 @@
 import { fileURLToPath } from 'node:url';
 import type { Browser } from 'playwright-core';
-import { afterAll, afterEach, beforeAll, expect, test } from 'vitest';
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from 'vitest';
+import { doubtOn, endDoubt } from '../../../client/typescript/test/support/scripted-gateway.js';
 import { launchBrowser } from '../../../verify/web/testing/browser.js';
 import { JavaProgram } from '../../../verify/web/testing/java.js';
+import { Tap } from '../../../verify/web/testing/tap.js';
 import { Planner } from './planner.js';
 
 // The simulated traffic runs throughout, but leaves these two shares to planners.
@@ -10,6 +12,7 @@ const CUSTOMS = 'port/customs';
 const RAIL = 'port/rail';
 
 let demo: JavaProgram;
+let address: string;
 let browser: Browser;
 let ada: Planner;
 let bo: Planner;
@@ -18,7 +21,7 @@ beforeAll(async () => {
   const files = fileURLToPath(new URL('../dist', import.meta.url));
   demo = new JavaProgram('DemoFixture', ['--serve', '--port', '0'], [`-Dhawser.console=${files}`]);
   browser = await launchBrowser();
-  const address = await demo.read(/console is at (\S+)/);
+  address = await demo.read(/console is at (\S+)/);
   [ada, bo] = await Promise.all([Planner.sitDown(browser, address, 'Ada'), Planner.sitDown(browser, address, 'Bo')]);
 });
 
@@ -111,6 +114,53 @@ test('the button cuts a page off too', async () => {
   await bo.page.getByRole('alert').waitFor();
   await bo.page.getByRole('button', { name: 'Plug back in' }).click();
   await bo.page.getByRole('alert').waitFor({ state: 'detached' });
+});
+
+async function sitDownAtATap(): Promise<[Planner, Tap]> {
+  let tap!: Tap;
+  const planner = await Planner.sitDown(browser, address, 'Cy', 1, async (page) => (tap = await Tap.on(page)));
+  onTestFinished(async () => {
+    await planner.leave();
+    expect(planner.errors).toEqual([]);
+  });
+  return [planner, tap];
+}
+
+test('a slot in doubt is drawn as that, and the rest of the map stays live', async () => {
+  const [cy, tap] = await sitDownAtATap();
+  const [doubtful, moved] = [...(await cy.boxesIn(CUSTOMS))];
+  const [doubtfulSlot, to] = [doubtful![0].split(' ')[1]!, (await cy.emptyPlacesIn(RAIL)).at(-1)!];
+  const shares = await cy.page.locator('[data-share]').evaluateAll((all) => all.map(({ dataset }) => dataset.share!));
+  const customs = tap.lastOpened[shares.sort().indexOf(CUSTOMS)]!;
+
+  tap.forge(customs, doubtOn(doubtfulSlot));
+  await cy.move(moved![0], to);
+
+  await expect.poll(() => cy.lastMove()).toContain(`${moved![1]} Confirmed`);
+  expect(await cy.seesAt(moved![1], to)).toBe(true);
+  expect(await cy.page.locator('.map .doubt').count()).toBe(1);
+  const others = [...(await ada.boxesIn(CUSTOMS))].filter(([place]) => place !== doubtful![0] && place !== moved![0]);
+  expect([...(await cy.boxesIn(CUSTOMS))]).toEqual(others);
+
+  tap.forge(customs, endDoubt);
+  await expect.poll(async () => (await cy.boxesIn(CUSTOMS)).get(doubtful![0])).toBe(doubtful![1]);
+});
+
+test('a confirmed move that the page has not received stays at its target, and is not called visible', async () => {
+  const [cy, tap] = await sitDownAtATap();
+  const [from, number] = [...(await cy.boxesIn(CUSTOMS))][0]!;
+  const to = (await cy.emptyPlacesIn(RAIL))[0]!;
+
+  tap.stopFramesAt(number);
+  await cy.move(from, to);
+
+  await expect.poll(() => cy.lastMove()).toContain(`${number} Confirmed`);
+  expect(await cy.seesAt(number, to)).toBe(true);
+  expect(await cy.lastMove()).not.toContain('visible');
+
+  await tap.heal();
+  await expect.poll(async () => (await cy.boxesIn(RAIL)).get(to)).toBe(number);
+  await expect.poll(() => cy.page.locator('.box.pending').count()).toBe(0);
 });
 
 test("the demo's auditor has found every container in exactly one slot throughout", async () => {

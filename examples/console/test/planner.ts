@@ -12,7 +12,13 @@ export class Planner {
     page.on('pageerror', (error) => this.errors.push(error));
   }
 
-  static async sitDown(browser: Browser, address: string, name: string, deviceScaleFactor = 1): Promise<Planner> {
+  static async sitDown(
+    browser: Browser,
+    address: string,
+    name: string,
+    deviceScaleFactor = 1,
+    prepare?: (page: Page) => Promise<unknown>,
+  ): Promise<Planner> {
     const { gateways } = await (await fetch(`${address}config.json`)).json();
     const page = await browser.newPage({
       viewport: { width: 1440, height: 900 },
@@ -21,6 +27,7 @@ export class Planner {
     });
     const planner = new Planner(page, await Proxy.to(gateways[0]));
     await page.route('**/config.json', (route) => route.fulfill({ json: { gateways: [planner.link.address] } }));
+    await prepare?.(page);
     await page.goto(`${address}?planner=${name}`);
     await page.locator('.box').first().waitFor({ timeout: 60_000 });
     return planner;
@@ -32,6 +39,15 @@ export class Planner {
     return new Map(
       await boxes.evaluateAll((all) => all.map(({ dataset }) => [dataset.place!, dataset.number!] as const)),
     );
+  }
+
+  /** Tells whether a container is drawn in a place, which during a move need not be where the snapshot has it. */
+  async seesAt(number: string, place: string): Promise<boolean> {
+    const [box, slot] = [
+      await this.page.locator(`.box[data-number="${number}"]`).boundingBox(),
+      await this.#boundsOf(place),
+    ];
+    return box !== null && Math.hypot(box.x - slot.x, box.y - slot.y) < slot.height / 2;
   }
 
   async emptyPlacesIn(share: string): Promise<string[]> {
@@ -66,11 +82,13 @@ export class Planner {
     this.link.close();
   }
 
-  async #pointAt(place: string): Promise<void> {
+  async #boundsOf(place: string) {
     const [share, slot] = place.split(' ');
-    const { x, y, width, height } = (await this.page
-      .locator(`[data-share="${share}"] [data-slot="${slot}"]`)
-      .boundingBox())!;
+    return (await this.page.locator(`[data-share="${share}"] [data-slot="${slot}"]`).boundingBox())!;
+  }
+
+  async #pointAt(place: string): Promise<void> {
+    const { x, y, width, height } = await this.#boundsOf(place);
     await this.page.mouse.move(x + width / 2, y + height / 2, { steps: 2 });
   }
 }

@@ -24,6 +24,24 @@ export function render(addresses: string | undefined, shares: string[] = []): vo
   );
 }
 
+/** Lists the slots of each share in a component of its own. */
+export function renderSlots(addresses: string, shares: string[]): void {
+  root.render(
+    <HawserProvider addresses={addresses}>
+      {shares.map((name) => (
+        <Slots key={name} name={name} />
+      ))}
+    </HawserProvider>,
+  );
+}
+
+function Slots({ name }: { name: string }) {
+  const hawser = useHawser();
+  const share = useShare(name);
+  const boxes = useLiveQuery(hawser, (now) => share?.map<string>('slots').values(now), [share]);
+  return share && `${name}=${boxes ?? '?'};`;
+}
+
 function Count({ name }: { name: string }) {
   connection = useHawser();
   const share = useShare(name, { create: true });

@@ -2,9 +2,12 @@ import { fileURLToPath } from 'node:url';
 import type { Browser, Page } from 'playwright-core';
 import { createServer, type ViteDevServer } from 'vite';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
+import { Hawser } from '../../../client/typescript/src/index.js';
+import { doubtOn, endDoubt } from '../../../client/typescript/test/support/scripted-gateway.js';
 import { launchBrowser } from '../../../verify/web/testing/browser.js';
 import { JavaProgram } from '../../../verify/web/testing/java.js';
 import { Proxy } from '../../../verify/web/testing/proxy.js';
+import { Tap } from '../../../verify/web/testing/tap.js';
 
 // The page is served as for development, where React's strict mode mounts everything twice.
 let cluster: JavaProgram;
@@ -20,8 +23,9 @@ beforeAll(async () => {
 
 afterAll(() => Promise.all([browser?.close(), server?.close(), cluster.stop()]));
 
-async function visit(): Promise<Page> {
+async function visit(prepare?: (page: Page) => Promise<unknown>): Promise<Page> {
   const page = await browser.newPage();
+  await prepare?.(page);
   const errors: Error[] = [];
   page.on('pageerror', (error) => errors.push(error));
   onTestFinished(async () => {
@@ -89,4 +93,25 @@ test('a provider that cannot connect says so, and can try again', async () => {
   await page.getByText('Retry').click();
 
   await expect.poll(shown).toBe('a=0;');
+});
+
+test('while one object is in doubt, no container is shown in two shares', async () => {
+  const hawser = await Hawser.connect(addresses, { deadlineMs: 60_000 });
+  onTestFinished(() => hawser.close());
+  const [yard, rail] = (await hawser.create(['yard', 'rail'])).map((share) => share.map<string>('slots'));
+  await hawser.transact((tx) => (yard!.put(tx, 'a', 'BOX1'), yard!.put(tx, 'b', 'BOX2')));
+  const yardId = hawser.snapshot().copies.get('yard')!.id;
+  let tap!: Tap;
+  const page = await visit(async (it) => (tap = await Tap.on(it)));
+  const shown = () => page.locator('output').innerText();
+  await page.evaluate(`import('/test/Harness.tsx').then((it) => it.renderSlots('${addresses}', ['yard', 'rail']))`);
+  await expect.poll(shown).toBe('yard=BOX1,BOX2;rail=;');
+
+  tap.forge(yardId, doubtOn('a'));
+  await hawser.transact((tx) => yard!.moveTo(tx, 'b', rail!));
+
+  await expect.poll(shown).toContain('rail=BOX2;');
+  expect(await shown()).toBe('yard=?;rail=BOX2;');
+  tap.forge(yardId, endDoubt);
+  await expect.poll(shown).toBe('yard=BOX1;rail=BOX2;');
 });

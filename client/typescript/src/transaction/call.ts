@@ -342,7 +342,7 @@ export class Call<T> {
     const { inDoubt } = draft;
     this.#standAside();
     this.#setback = this.#aborted(inDoubt ? 'inDoubt' : 'nothingChanged', inDoubt?.base.name, inDoubt?.doubtful);
-    return this.#wait('aside', () => draft.isOutdatedBy(this.calls.views.latest));
+    return this.#wait('aside', () => !draft.moveTo(this.calls.views.latest));
   }
 
   /** The doubt may not have reached this process yet, so it waits at least for one more frame. */

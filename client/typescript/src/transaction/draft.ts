@@ -19,8 +19,9 @@ export class TrackedReads implements ReadContext {
   /** The unavailable shares that it tried to read. They are recorded as well as thrown, like a doubt. */
   readonly unavailable = new Set<string>();
   protected readonly writers = new Map<string, ShareWriter>();
+  readonly #notOpen = new Set<string>();
 
-  constructor(readonly snapshot: Snapshot) {}
+  constructor(private snapshot: Snapshot) {}
 
   get time(): number {
     return this.snapshot.time;
@@ -33,14 +34,29 @@ export class TrackedReads implements ReadContext {
 
   reader(share: string): ShareWriter {
     if (this.snapshot.unavailableShares.includes(share)) this.unavailable.add(share);
+    else if (!this.snapshot.copies.has(share)) this.#notOpen.add(share);
     let writer = this.writers.get(share);
     if (!writer) this.writers.set(share, (writer = new ShareWriter(this.snapshot.reader(share))));
     return writer;
   }
 
-  isOutdatedBy(later: Snapshot): boolean {
-    if (later.copies === this.snapshot.copies) return false;
+  /**
+   * Moves on to a later snapshot, unless that would answer some read differently, and tells whether it has. Reads that stayed behind
+   * would keep an old copy of every share alive.
+   */
+  moveTo(later: Snapshot): boolean {
+    if (later.copies !== this.snapshot.copies) {
+      if (this.#isOutdatedBy(later)) return false;
+      for (const [share, writer] of this.writers) writer.moveTo(later.reader(share));
+    }
+    this.snapshot = later;
+    return true;
+  }
+
+  #isOutdatedBy(later: Snapshot): boolean {
     if ([...this.unavailable].some((share) => !later.unavailableShares.includes(share))) return true;
+    if ([...this.#notOpen].some((share) => later.copies.has(share) || later.unavailableShares.includes(share)))
+      return true;
     return [...this.writers].some(([share, writer]) => {
       const copy = later.copies.get(share);
       return !copy || copy.id !== writer.base.id || writer.isOutdatedBy(copy);

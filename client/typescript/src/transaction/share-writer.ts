@@ -15,6 +15,7 @@ export class ShareWriter extends ShareReader {
   /** The key in doubt that ended the run, if one did. */
   doubtful: Key | undefined;
 
+  base: ShareCopy;
   tree: Tree;
   readonly #keysRead = new Set<Key>();
   readonly #rangesRead: KeyRange[] = [];
@@ -23,8 +24,9 @@ export class ShareWriter extends ShareReader {
   readonly #writesByKey = new Map<Key, Write[]>();
   readonly #appendsByPreviewKey = new Map<Key, Write>();
 
-  constructor(readonly base: ShareCopy) {
+  constructor(base: ShareCopy) {
     super();
+    this.base = base;
     this.tree = base.tree;
   }
 
@@ -60,13 +62,21 @@ export class ShareWriter extends ShareReader {
 
   /** Tells whether a later copy would answer some read differently. */
   isOutdatedBy(later: ShareCopy): boolean {
-    if (this.doubtful !== undefined && later.firstInDoubt(this.doubtful) === undefined) return true;
     const [before, after] = [this.base.tree, later.tree];
     if (before === after) return false;
+    // A new doubt outdates a read too, as what was read may by now have moved on, and be in another share.
+    const hasDoubts = this.base.doubts.length + later.doubts.length > 0;
+    const isDoubtChanged = (span: Span) => this.base.firstInDoubt(span) !== later.firstInDoubt(span);
+    if (hasDoubts && [...this.#keysRead, ...this.#rangesRead].some(isDoubtChanged)) return true;
     return (
       [...this.#keysRead].some((key) => !sameBytes(get(before, key), get(after, key))) ||
       this.#rangesRead.some((range) => !diff(before, after, range).next().done)
     );
+  }
+
+  /** Lets go of its copy, for a later one that does not outdate its reads. */
+  moveTo(later: ShareCopy): void {
+    [this.base, this.tree] = [later, later.tree];
   }
 
   toPart(): Part {

@@ -101,8 +101,11 @@ export interface Changes {
   readonly lastSeen?: ReadonlyMap<string, ShareCopy>;
 }
 
-/** @internal Returns the copy from which a share's changes are counted. For one that is back, that is the last one seen. */
+/**
+ * @internal Returns the copy from which a share's changes are counted. For one that is back, that is the last one seen.
+ * One that was closed and opened again has a new identity, and so none.
+ */
 export function copyBefore({ before, after, lastSeen }: Changes, share: string): ShareCopy | undefined {
   const [copy, now] = [before.copies.get(share) ?? lastSeen?.get(share), after.copies.get(share)];
-  return now && now.identity.generation !== copy?.identity.generation ? undefined : copy;
+  return now && now.identity !== copy?.identity ? undefined : copy;
 }

@@ -1,31 +1,29 @@
 import { TrackedReads } from '../transaction/draft.js';
 import type { ReadContext, Snapshot } from '../view/snapshot.js';
 
-/** The result of a query, computed again only when something that it read has changed. */
+/** A query's value, or else what it threw on meeting a doubt or an unavailable share. Both pass by themselves. */
+export type QueryResult<T> = { readonly value: T } | { readonly value?: undefined; readonly obstacle: unknown };
+
+/**
+ * The result of a query, computed again only when something that it read has changed. It is always what a run on the given snapshot
+ * would give. An earlier value would be shown beside those of newer snapshots, and something that has moved could be in both.
+ */
 export class LiveQuery<T> {
-  #reads: TrackedReads | undefined;
-  #result: { value: T } | undefined;
+  #last: { reads: TrackedReads; result: QueryResult<T> } | undefined;
 
   constructor(private readonly query: (context: ReadContext) => T) {}
 
-  /**
-   * Returns the very same result while it is valid, or while the query meets a doubt. Before any, there is none. If the query fails on
-   * an unavailable share, this throws once, and there is no result until that share is back.
-   */
-  resultIn(snapshot: Snapshot): { value: T } | undefined {
-    if (this.#reads && !this.#reads.isOutdatedBy(snapshot)) return this.#result;
+  /** Returns the very same result while it is valid. What the query throws for any other reason is thrown on. */
+  resultIn(snapshot: Snapshot): QueryResult<T> {
+    if (this.#last?.reads.moveTo(snapshot)) return this.#last.result;
+    this.#last = undefined;
     const reads = new TrackedReads(snapshot);
     try {
-      this.#result = { value: this.query(reads) };
-    } catch (failure) {
-      if (reads.unavailable.size > 0) {
-        // The last result would be shown beside those of newer snapshots.
-        [this.#reads, this.#result] = [reads, undefined];
-        throw failure;
-      }
-      if (!reads.inDoubt) throw failure;
+      this.#last = { reads, result: { value: this.query(reads) } };
+    } catch (obstacle) {
+      if (reads.unavailable.size === 0 && !reads.inDoubt) throw obstacle;
+      this.#last = { reads, result: { obstacle } };
     }
-    this.#reads = reads;
-    return this.#result;
+    return this.#last.result;
   }
 }

@@ -1,25 +1,13 @@
-import type { ReadContext } from '@hawser/client';
 import { useLiveQuery, useUnavailableShares } from '@hawser/client/react';
 import { type PointerEvent, useMemo, useState } from 'react';
-import type { Order } from '../moves/move';
+import { isUnderWay, type Order } from '../moves/move';
 import type { Move } from '../moves/useMoves';
-import { type Area, type Box, isSamePlace, LINE_COLOURS, nameOf, type Place } from '../port/model';
+import { isSamePlace, LINE_COLOURS, nameOf, type Place } from '../port/model';
 import type { Port } from '../port/port';
 import { BoxShape, DRAGGED_ID } from './BoxShape';
 import { Geometry, MAP_WIDTH, type Point, SLOT } from './geometry';
 import { Ground } from './Ground';
-
-interface Standing {
-  readonly box: Box;
-  readonly place: Place;
-}
-
-/** The order of numbers never changes, so React never moves an element, which would cut its glide short. */
-function standingsIn(now: ReadContext, areas: readonly Area[]): Standing[] {
-  return areas
-    .flatMap((area) => [...area.slots.scan(now)].map(([slot, box]) => ({ box, place: { area, slot } })))
-    .sort((a, b) => (a.box.number < b.box.number ? -1 : 1));
-}
+import { type Standing, survey } from './survey';
 
 function pointOf(event: PointerEvent<SVGSVGElement>): Point {
   return new DOMPoint(event.clientX, event.clientY).matrixTransform(event.currentTarget.getScreenCTM()!.inverse());
@@ -37,12 +25,11 @@ export function PortMap({
   const { hawser, areas } = port;
   const geometry = useMemo(() => new Geometry(areas), [areas]);
   const unavailable = useUnavailableShares(hawser);
-  const available = useMemo(() => areas.filter((area) => !unavailable.includes(area.share)), [areas, unavailable]);
-  const standings = useLiveQuery(hawser, (now) => standingsIn(now, available), [available]) ?? [];
+  const { standings = [], inDoubt = [] } = useLiveQuery(hawser, (now) => survey(now, areas), [areas]) ?? {};
   const [pointer, setPointer] = useState<Point>();
   const [held, setHeld] = useState<Standing>();
 
-  const pending = new Map(moves.filter((move) => move.status === 'pending').map((move) => [move.box.number, move]));
+  const pending = new Map(moves.filter(isUnderWay).map((move) => [move.box.number, move]));
   const standingAt = (place?: Place) => place && standings.find((standing) => isSamePlace(standing.place, place));
   const pointedAt = pointer && geometry.placeAt(pointer);
 
@@ -96,6 +83,9 @@ export function PortMap({
         onPointerLeave={() => setPointer(undefined)}
       >
         <Ground geometry={geometry} />
+        {inDoubt.map((place) => (
+          <rect key={nameOf(place)} className="doubt" rx={3} {...geometry.cornerOf(place)} {...SLOT} />
+        ))}
         {origins.map((place, i) => (
           <rect key={i} className="origin" rx={3} {...geometry.cornerOf(place)} {...SLOT} />
         ))}
@@ -110,12 +100,24 @@ export function PortMap({
           />
         )}
       </svg>
-      <Caption standing={held ?? standingAt(pointedAt)} boxes={standings.length} shares={available.length} />
+      <Caption
+        standing={held ?? standingAt(pointedAt)}
+        boxes={standings.length}
+        shares={areas.length - unavailable.length}
+        doubts={inDoubt.length}
+      />
     </>
   );
 }
 
-function Caption({ standing, boxes, shares }: { standing: Standing | undefined; boxes: number; shares: number }) {
+interface CaptionProps {
+  standing: Standing | undefined;
+  boxes: number;
+  shares: number;
+  doubts: number;
+}
+
+function Caption({ standing, boxes, shares, doubts }: CaptionProps) {
   return (
     <footer className="caption">
       {standing ? (
@@ -124,6 +126,11 @@ function Caption({ standing, boxes, shares }: { standing: Standing | undefined; 
         <p>
           <b>{boxes} containers</b> in {shares} shares
         </p>
+      )}
+      {doubts > 0 && (
+        <span>
+          <i className="swatch doubt" /> {doubts} in doubt
+        </span>
       )}
       {Object.entries(LINE_COLOURS).map(([line, background]) => (
         <span key={line}>

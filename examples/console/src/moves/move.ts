@@ -1,4 +1,4 @@
-import type { Hawser, Transaction, TransactionId } from '@hawser/client';
+import type { Hawser, Resolution, Transaction, TransactionId } from '@hawser/client';
 import type { Box, Place } from '../port/model';
 import type { Port } from '../port/port';
 
@@ -11,7 +11,14 @@ export interface Order {
 export interface Progress {
   readonly status: 'pending' | 'confirmed' | 'rolledBack' | 'refused' | 'unknown';
   readonly detail: string;
+  /** Whether the move is durable, while this page's snapshot is still from before it. */
+  readonly isAheadOfView?: boolean;
 }
+
+const CATCH_UP_POLL_MS = 50;
+
+/** Tells whether the map must draw the container at the move's target, although its snapshot may have it elsewhere. */
+export const isUnderWay = ({ status, isAheadOfView }: Progress) => status === 'pending' || isAheadOfView;
 
 /** Moves a container between two slots, in one share or in two, and reports each step. */
 export async function move({ hawser, planner }: Port, order: Order, report: (progress: Progress) => void) {
@@ -20,12 +27,19 @@ export async function move({ hawser, planner }: Port, order: Order, report: (pro
   // An unknown outcome carries no value, so the last run's is kept here.
   let obstacle: string | undefined;
   const outcome = await hawser.tryTransact((tx) => (obstacle = tryMove(tx, order, planner)), { label: 'planner' });
-  const committed = (detail: string): Progress =>
-    obstacle ? { status: 'rolledBack', detail: obstacle } : { status: 'confirmed', detail };
+  const committed = async (time: number, detail: string) => {
+    if (obstacle) return report({ status: 'rolledBack', detail: obstacle });
+    const isAheadOfView = () => hawser.snapshot().time < time;
+    if (isAheadOfView()) report({ status: 'confirmed', detail: 'Durable. This page is behind', isAheadOfView: true });
+    while (isAheadOfView()) await new Promise((resume) => setTimeout(resume, CATCH_UP_POLL_MS));
+    report({ status: 'confirmed', detail });
+  };
 
   switch (outcome.status) {
-    case 'committed':
-      return report(committed(`Durable and visible in ${Math.round(performance.now() - startMs)} ms`));
+    case 'committed': {
+      const tookMs = Math.round(performance.now() - startMs);
+      return committed(outcome.time, outcome.visible ? `Durable and visible in ${tookMs} ms` : 'Durable');
+    }
     case 'aborted':
       return report({ status: 'rolledBack', detail: 'The slots stayed busy for too long' });
     case 'refused':
@@ -35,9 +49,10 @@ export async function move({ hawser, planner }: Port, order: Order, report: (pro
       });
     case 'unknown': {
       report({ status: 'pending', detail: 'The answer was lost. Finding out what happened' });
-      const status = await settle(hawser, outcome.id);
-      if (status === 'committed') return report(committed('It had committed before the link broke'));
-      if (status === 'nothingWritten')
+      const resolution = await settle(hawser, outcome.id);
+      if (resolution.status === 'committed')
+        return committed(resolution.time, 'It had committed before the link broke');
+      if (resolution.status === 'nothingWritten')
         return report({ status: 'rolledBack', detail: 'The link broke before it could commit' });
       return report({ status: 'unknown', detail: 'The cluster no longer remembers. See the map' });
     }
@@ -55,10 +70,10 @@ function tryMove(tx: Transaction, { box, from, to }: Order, planner: string): st
   return undefined;
 }
 
-async function settle(hawser: Hawser, id: TransactionId) {
+async function settle(hawser: Hawser, id: TransactionId): Promise<Resolution> {
   while (hawser.state !== 'closed') {
-    const resolution = await hawser.resolve(id).catch(() => ({ status: 'expired' }));
-    if (resolution.status !== 'unknown') return resolution.status;
+    const resolution = await hawser.resolve(id).catch(() => ({ status: 'expired' }) as const);
+    if (resolution.status !== 'unknown') return resolution;
   }
-  return 'unknown';
+  return { status: 'unknown' };
 }

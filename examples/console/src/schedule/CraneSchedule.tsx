@@ -4,7 +4,7 @@ import { useState } from 'react';
 import { type Area, LINE_COLOURS } from '../port/model';
 
 export function CraneSchedule({ hawser, berth, crane }: { hawser: Hawser; berth: Area; crane: number }) {
-  const jobs = useLiveQuery(hawser, (now) => [...berth.schedule.entries(now)], [berth]) ?? [];
+  const jobs = useLiveQuery(hawser, (now) => [...berth.schedule.entries(now)], [berth]);
   const lifts = useLiveQuery(hawser, (now) => berth.lifts.get(now), [berth]);
   const [failure, setFailure] = useState<string>();
 
@@ -19,10 +19,11 @@ export function CraneSchedule({ hawser, berth, crane }: { hawser: Hawser; berth:
   return (
     <div className="crane">
       <h3>
-        Crane {crane} <span>{berth.layout.title}</span> <small>{failure ?? `${lifts} lifts`}</small>
+        Crane {crane} <span>{berth.layout.title}</span> <small>{failure ?? `${lifts ?? '?'} lifts`}</small>
       </h3>
+      {!jobs && <p className="hint">This schedule cannot be read for now.</p>}
       <ol>
-        {jobs.map(([number, { line, direction }], i) => (
+        {jobs?.map(([number, { line, direction }], i) => (
           <li key={number}>
             <i className="swatch" style={{ background: LINE_COLOURS[line] }} />
             <b>{number}</b>
