@@ -25,6 +25,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
   readonly tickListeners = new Listeners();
   /** They are called at once, while the latest snapshot still has the share. */
   readonly beforeDeletion = new Set<() => void>();
+  /** Whether the connection has closed by itself for that reason. Watchers are then still told that the shares are gone. */
+  hasLostHistory = false;
   readonly connection: Connection;
   readonly requests: Requests;
   readonly openings: Openings;
@@ -115,6 +117,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'refused':
       case 'turnGranted':
         return this.calls.onMessage(message);
+      case 'bookmarks':
       case 'closing':
       case 'referral':
       case 'gateways':
@@ -148,6 +151,12 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.openings.onDownloadOver();
     this.#shortcuts.closeAll();
     this.#intake.onSessionLost();
+  }
+
+  onHistoryLost(): void {
+    this.hasLostHistory = true;
+    this.views.withdrawAll();
+    this.#onView();
   }
 
   onTick(): void {

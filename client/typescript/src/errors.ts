@@ -124,6 +124,7 @@ const REFUSALS: Record<Problem['code'], RefusalReason> = {
   malformed: 'invalid',
   wrongVersion: 'invalid',
   wrongCluster: 'closed',
+  lostHistory: 'closed',
   unauthenticated: 'denied',
   forbidden: 'denied',
   noSuchShare: 'invalid',

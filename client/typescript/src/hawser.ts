@@ -200,7 +200,7 @@ export class Hawser {
     let lastSeen = new Map<string, ShareCopy>();
     const tell = (after: Snapshot) => {
       const changes = { before: seen, after, lastSeen, deletedShares: seen.sharesDeletedBy(after) };
-      if (this.state === 'closed') return;
+      if (this.state === 'closed' && !this.#engine.hasLostHistory) return;
       if (!after.hasChangedSince(seen) && changes.deletedShares.length === 0) return;
       seen = after;
       lastSeen = new Map();

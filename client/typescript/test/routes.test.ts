@@ -51,7 +51,14 @@ async function start(hosts = HOSTS, shares = [1]) {
   };
   const held = () => ({ view: 100, shares });
   const tokens = { current: '', refreshIfDue() {}, onRejected() {} } as unknown as Tokens;
-  const listener = { holdings: held, heldShares: held, onMessage() {}, onSessionLost() {}, onTick() {} };
+  const listener = {
+    holdings: held,
+    heldShares: held,
+    onMessage() {},
+    onSessionLost() {},
+    onHistoryLost() {},
+    onTick() {},
+  };
   const connection = new Connection(hosts.map(urlOf), openSocket, tokens, listener);
   onTestFinished(() => {
     connection.close('done');

@@ -21,6 +21,11 @@ const object = unhex('016e0105');
 const range = { from: 'a', to: 'b' };
 const problem: Problem = { code: 'tryElsewhere', text: 'Å ⚓' };
 
+const bookmarks = [
+  { group: 0, era: -7n, index: 2 },
+  { group: 200, era: 9n, index: time },
+];
+
 const parts: Part[] = [
   { share: 7, reads: ['a', range], guards: [], writes: [] },
   {
@@ -46,6 +51,8 @@ const parts: Part[] = [
 
 const toGateway: ToGateway[] = [
   { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300] },
+  { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300], bookmarks },
+  { kind: 'bookmarks', bookmarks },
   { kind: 'open', request: 1, names: ['yard/A', 'Å'], create: true },
   { kind: 'close', share: 300 },
   { kind: 'setAside', shares: [1, 300] },
@@ -93,6 +100,7 @@ const toGateway: ToGateway[] = [
 
 const toProcess: ToProcess[] = [
   { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'] },
+  { kind: 'bookmarks', bookmarks },
   { kind: 'groups', shares: [7, 300], groups: [2, 1] },
   { kind: 'moved', share: 300, group: 2 },
   { kind: 'turnIsNext' },
@@ -124,7 +132,10 @@ const toProcess: ToProcess[] = [
 ];
 
 test('every message to a gateway has the bytes that Java gives it', () => {
-  const nameOf = (message: ToGateway) => ('groups' in message ? 'submitOnAMovedShare' : message.kind);
+  const nameOf = (message: ToGateway) => {
+    if (message.kind === 'hello' && message.bookmarks) return 'helloWithBookmarks';
+    return 'groups' in message ? 'submitOnAMovedShare' : message.kind;
+  };
   const encoded = toGateway.map((message) => [nameOf(message), Buffer.from(encode(message)).toString('hex')]);
   expect(Object.fromEntries(encoded)).toEqual(vectors.toGateway);
 });

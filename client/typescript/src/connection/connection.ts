@@ -3,6 +3,7 @@ import { type Refused, refused } from '../outcomes.js';
 import { encode, type ToGateway } from '../wire/to-gateway.js';
 import type { Incoming, Problem, ToProcess } from '../wire/to-process.js';
 import { Addresses } from './addresses.js';
+import { Bookmarks } from './bookmarks.js';
 import { Probes } from './probes.js';
 import { RouteChooser } from './route-chooser.js';
 import { Session, type SessionListener } from './session.js';
@@ -26,6 +27,8 @@ export interface ConnectionListener {
   /** A `welcome` begins a session, which knows nothing of what was sent before. */
   onMessage(message: ToProcess): void;
   onSessionLost(): void;
+  /** The connection is about to close, as the process's copies hold something that the cluster has lost. */
+  onHistoryLost(): void;
   /** Called four times a second, and when the state has changed. */
   onTick(): void;
 }
@@ -44,6 +47,7 @@ const MAX_NAMED_SHARES = 2048;
 /** Keeps a session with some gateway. The state follows how long none has answered, not whether a link is up. */
 export class Connection {
   state: ConnectionState = 'disconnected';
+  readonly bookmarks = new Bookmarks();
   readonly probes = new Probes();
 
   readonly #waking = new Waking(DISCONNECTED_TICKS - 1);
@@ -207,7 +211,14 @@ export class Connection {
   #candidateHello(shares: readonly number[]): Uint8Array {
     const isShortcut = shares.length > 0 && shares.length <= MAX_NAMED_SHARES;
     const named = isShortcut ? { view: this.listener.heldShares().view, shares } : { view: 0, shares: [] };
-    return encode({ kind: 'hello', isShortcut, cluster: this.#cluster, token: this.tokens.current, ...named });
+    return encode({
+      kind: 'hello',
+      isShortcut,
+      cluster: this.#cluster,
+      token: this.tokens.current,
+      bookmarks: this.bookmarks.all,
+      ...named,
+    });
   }
 
   /** A candidate has answered, so the process is not cut off, and gets its full time to start the next session. */
@@ -226,7 +237,13 @@ export class Connection {
 
   #hello(): Uint8Array {
     this.#sessionToken = this.tokens.current;
-    return encode({ kind: 'hello', cluster: this.#cluster, token: this.#sessionToken, ...this.listener.holdings() });
+    return encode({
+      kind: 'hello',
+      cluster: this.#cluster,
+      token: this.#sessionToken,
+      bookmarks: this.bookmarks.all,
+      ...this.listener.holdings(),
+    });
   }
 
   #tick(): void {
@@ -262,6 +279,8 @@ export class Connection {
       this.send({ kind: 'renew', token: this.#sessionToken });
     }
     if (this.#session?.isWelcomed) this.#session.giveReceipt();
+    const bookmarks = this.bookmarks.takeUnknownToMainSession();
+    if (bookmarks.length > 0) this.send({ kind: 'bookmarks', bookmarks });
     if (this.#hasOverloadToReport) this.send({ kind: 'overloaded' });
     this.#hasOverloadToReport = false;
     this.send({ kind: 'probe', number: this.probes.next() });
@@ -289,6 +308,8 @@ export class Connection {
       this.#nameAddresses();
     } else if (message.kind === 'gateways') {
       this.#nameAddresses();
+    } else if (message.kind === 'bookmarks') {
+      this.bookmarks.note(message.bookmarks, 'main');
     } else if (message.kind === 'closing') {
       this.#chooser.onNotice(session);
     } else if (message.kind === 'referral') {
@@ -317,6 +338,10 @@ export class Connection {
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {
     const told = { ...problem, text: `Gateway ${this.#session?.url} says: ${problem.text}` };
     if (problem.code === 'wrongCluster') return this.#onOtherCluster(told.text);
+    if (problem.code === 'lostHistory') {
+      this.listener.onHistoryLost();
+      return this.close(told.text);
+    }
     if (refusalFor(problem).reason === 'denied') this.tokens.onRejected();
     this.#addresses.onRefused();
     this.#abandon(told);

@@ -140,7 +140,7 @@ export class Shortcut {
   #hello(): Uint8Array {
     const { connection, intake, tokens } = this.around;
     [this.#token, this.#knownView] = [tokens.current, intake.received];
-    const holdings = { view: this.#knownView, shares: this.shares };
+    const holdings = { view: this.#knownView, shares: this.shares, bookmarks: connection.bookmarks.all };
     return encode({ kind: 'hello', isShortcut: true, cluster: connection.cluster, token: this.#token, ...holdings });
   }
 
@@ -179,6 +179,8 @@ export class Shortcut {
         return around.onFailed(this);
       case 'pulse':
         return this.#onPulse(message);
+      case 'bookmarks':
+        return around.connection.bookmarks.note(message.bookmarks, 'shortcut');
       case 'fragment':
         return this.#hold(message.data.length);
       case 'framePart':

@@ -9,7 +9,7 @@ import type { Incoming } from '../wire/to-process.js';
 import type { ShareAside, Views } from './views.js';
 import type { ShareIdentity } from './share-identity.js';
 
-/** A session's first message names every open share beside the token, and may have only 16 KiB. */
+/** A session's first message names every open share beside the token, and has only 16 KiB for them. */
 const MAX_OPEN_SHARES = 2000;
 
 interface Opening {

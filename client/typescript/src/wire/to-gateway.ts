@@ -1,5 +1,6 @@
 import { Writer } from '../kernel/writer.js';
 import { type Attempt, type Claim, writeAttempt, writeClaim } from './attempt.js';
+import { type Bookmark, writeBookmark } from './bookmark.js';
 import { type TransactionId, writeId } from './id.js';
 
 const VERSION = 4;
@@ -17,7 +18,16 @@ export type Question =
 
 export type ToGateway =
   | (Question & { request: number })
-  | { kind: 'hello'; cluster: bigint; token: string; view: number; shares: readonly number[]; isShortcut?: boolean }
+  | {
+      kind: 'hello';
+      cluster: bigint;
+      token: string;
+      view: number;
+      shares: readonly number[];
+      isShortcut?: boolean;
+      bookmarks?: readonly Bookmark[];
+    }
+  | { kind: 'bookmarks'; bookmarks: readonly Bookmark[] }
   | { kind: 'close'; share: number }
   | { kind: 'setAside'; shares: readonly number[] }
   | { kind: 'submit'; attempt: Attempt; groups?: number[] }
@@ -51,7 +61,10 @@ export function encode(message: ToGateway): Uint8Array {
 
 function write(out: Writer, message: ToGateway): Writer {
   switch (message.kind) {
+    case 'bookmarks':
+      return out.byte(40).list(message.bookmarks, writeBookmark);
     case 'hello':
+      if (message.bookmarks?.length) out.byte(41).list(message.bookmarks, writeBookmark);
       out
         .byte(message.isShortcut ? 13 : 1)
         .varint(VERSION)

@@ -1,5 +1,6 @@
 import type { Key } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
+import { type Bookmark, readBookmark } from './bookmark.js';
 import { readId, type TransactionId } from './id.js';
 
 const PROBLEMS = [
@@ -13,6 +14,7 @@ const PROBLEMS = [
   'overloaded',
   'unavailable',
   'tryElsewhere',
+  'lostHistory',
 ] as const;
 const DENIALS = [
   'conflict',
@@ -47,6 +49,7 @@ export interface Denial {
 
 export type ToProcess =
   | { kind: 'welcome'; cluster: bigint; owner: number; time: number; gateways: string[] }
+  | { kind: 'bookmarks'; bookmarks: Bookmark[] }
   | { kind: 'goodbye'; problem: Problem }
   | { kind: 'failed'; request: number; problem: Problem }
   | { kind: 'opened'; request: number; shares: number[]; generations: number[] }
@@ -180,6 +183,8 @@ function readMessage(input: Reader): ToProcess {
       };
     case 17:
       return { kind: 'adopted', request: input.varint() };
+    case 40:
+      return { kind: 'bookmarks', bookmarks: input.list(readBookmark) };
     default:
       throw new MalformedError(`${kind} is no kind of message`);
   }

@@ -110,6 +110,14 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(7).varint(view).varint(0).byte(33).varint(1).varint(share));
   }
 
+  bookmark(group: number, era: bigint, index: number): Promise<void> {
+    return this.#say(new Writer().byte(40).varint(1).varint(group).i64(era).varint(index));
+  }
+
+  sayHistoryIsLost(): Promise<void> {
+    return this.#say(new Writer().byte(2).byte(10).string('The cluster has lost it.'));
+  }
+
   askReceipt(): Promise<void> {
     return this.#say(new Writer().byte(26));
   }

@@ -38,6 +38,6 @@ public final class ForceRejoinCommand extends ChangeCommand {
 
     @Override
     String conclusion(ClusterStatus status) {
-        return "The groups have leaders again. Restart the applications, and wipe the missing servers before they start.";
+        return "The groups have leaders again. Restart the applications that are closed, and wipe the missing servers before they start.";
     }
 }

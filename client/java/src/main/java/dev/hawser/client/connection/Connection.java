@@ -5,6 +5,7 @@ import dev.hawser.client.ClientSettings;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -24,6 +25,7 @@ public final class Connection {
     private final ClientSettings settings;
     private final Tokens tokens;
     private final Probes probes = new Probes();
+    private final Bookmarks bookmarks = new Bookmarks();
     private final Health health;
     private final RouteChooser.Memory moves = new RouteChooser.Memory();
     private final Alarm redial;
@@ -120,6 +122,14 @@ public final class Connection {
     /** Returns the cluster's id, or 0 before the first welcome. */
     public long cluster() {
         return cluster;
+    }
+
+    public ToGateway.Hello withBookmarks(ToGateway.Hello hello) {
+        return hello.with(bookmarks.all());
+    }
+
+    public void onShortcutsBookmarks(List<Bookmark> brought) {
+        bookmarks.note(brought, true);
     }
 
     public String token() {
@@ -221,7 +231,7 @@ public final class Connection {
 
     Session dial(String address, ToGateway.Hello hello, int patienceTicks, Session.Listener owner) {
         int welcomeTicks = patienceTicks + tuning.dialTicks(probes.roundTripMicros());
-        return new Session(loop, dialer, address, hello, welcomeTicks, tuning.deadTicks(), owner);
+        return new Session(loop, dialer, address, withBookmarks(hello), welcomeTicks, tuning.deadTicks(), owner);
     }
 
     private void dial() {
@@ -274,6 +284,10 @@ public final class Connection {
         if (session != null) {
             session.giveReceipt();
         }
+        List<Bookmark> news = bookmarks.takeUnknownToMainSession();
+        if (!news.isEmpty()) {
+            send(new ToGateway.Bookmarks(news));
+        }
         if (hasOverloadToReport) {
             hasOverloadToReport = false;
             send(new ToGateway.Overloaded());
@@ -294,6 +308,8 @@ public final class Connection {
             addresses().rank(fallbacks.gateways(), from.address());
         } else if (message instanceof ToProcess.Gateways gateways) {
             onGateways(from, gateways.addresses());
+        } else if (message instanceof ToProcess.Bookmarks brought) {
+            bookmarks.note(brought.bookmarks(), false);
         } else if (message instanceof ToProcess.Pulse pulse) {
             probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
@@ -335,7 +351,7 @@ public final class Connection {
         addresses().onRefused();
         abandon(from, told);
         // An address that was only learned may since have gone to some other cluster, which says nothing about ours.
-        if (addresses().isGiven(from.address())) {
+        if (addresses().isGiven(from.address()) || problem.code() == Problem.Code.LOST_HISTORY) {
             listener.onRejected(told);
         }
     }

@@ -146,6 +146,8 @@ public final class Shortcuts {
     void onAnswer(ToProcess message) {
         if (message instanceof ToProcess.Refused refused) {
             listener.onRefusedByShortcut(refused);
+        } else if (message instanceof ToProcess.Bookmarks brought) {
+            connection.onShortcutsBookmarks(brought.bookmarks());
         } else {
             listener.onMessage(message);
         }
@@ -225,7 +227,7 @@ public final class Shortcuts {
         }
         ToGateway.Hello hello = intake.shortcutHello(connection.cluster(), connection.token(), sharesFor(address));
         if (hello != null) {
-            byAddress.put(address, new Shortcut(this, loop, dialer, intake, address, hello));
+            byAddress.put(address, new Shortcut(this, loop, dialer, intake, address, connection.withBookmarks(hello)));
         }
     }
 

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * neither can tear a view. Views leave it out as <i>unavailable</i> until it is back, and no doubt stands between it and the others.
  */
 public final class Views {
-    /** A session's first message may have 16 KB. This leaves room for all but the token and the shares. */
+    /** Beside its bookmarks, a session's first message may have 16 KB. This leaves room for all but the token and the shares. */
     private static final int HELLO_BYTES = 16_000;
 
     private final Loop loop;
@@ -336,6 +336,15 @@ public final class Views {
         share.stageCatchUp();
         staging.add(share);
         stagedCatchUp = true;
+    }
+
+    /** Makes every share unavailable, as the copies hold something that the cluster has lost. There must be no session. */
+    public void withdrawAll() {
+        setAside(List.copyOf(byId.values()));
+        publish();
+        synchronized (this) {
+            lastWhole = null;
+        }
     }
 
     /** Closes those of the shares that are open, whoever is using them, and tells the watchers. */

@@ -19,7 +19,9 @@ public record Problem(Code code, String text) {
         /** A group that the request needs has no leader that this gateway can reach. */
         UNAVAILABLE,
         /** This gateway cannot serve now, but another may. */
-        TRY_ELSEWHERE
+        TRY_ELSEWHERE,
+        /** The process's copies hold something that the cluster has lost, by a force or because its disks were put back. */
+        LOST_HISTORY
     }
 
     public void write(ByteWriter out) {

@@ -19,8 +19,16 @@ public sealed interface ToGateway extends Message {
      * @param cluster the cluster that the process has talked to before, or 0
      * @param view the process's view, below which no frame may take it
      * @param shares the shares of which it holds a copy at that view
+     * @param bookmarks for each group, the furthest that any gateway has sent it
      */
-    record Hello(int version, long cluster, String token, long view, List<Integer> shares, Role role)
+    record Hello(
+            int version,
+            long cluster,
+            String token,
+            long view,
+            List<Integer> shares,
+            Role role,
+            List<Bookmark> bookmarks)
             implements ToGateway {
         /** What the session is for. Each role has its own kind of message. */
         public enum Role {
@@ -41,8 +49,16 @@ public sealed interface ToGateway extends Message {
             this(version, cluster, token, view, shares, Role.ORDINARY);
         }
 
+        public Hello(int version, long cluster, String token, long view, List<Integer> shares, Role role) {
+            this(version, cluster, token, view, shares, role, List.of());
+        }
+
         public Hello as(Role other) {
-            return new Hello(version, cluster, token, view, shares, other);
+            return new Hello(version, cluster, token, view, shares, other, bookmarks);
+        }
+
+        public Hello with(List<Bookmark> seen) {
+            return new Hello(version, cluster, token, view, shares, role, seen);
         }
 
         public boolean operator() {
@@ -51,6 +67,9 @@ public sealed interface ToGateway extends Message {
 
         @Override
         public void write(ByteWriter out) {
+            if (!bookmarks.isEmpty()) {
+                out.writeByte(41).writeList(bookmarks, Bookmark::write);
+            }
             out.writeByte(role.kind)
                     .writeVarint(version)
                     .writeLong(cluster)
@@ -310,10 +329,20 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Passes on the bookmarks that a shortcut has brought, so that the main session can watch over them too. */
+    record Bookmarks(List<Bookmark> bookmarks) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(40).writeList(bookmarks, Bookmark::write);
+        }
+    }
+
     static ToGateway read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> readHello(in);
+            case 1, 12, 13 -> readHello(kind, in);
+            case 40 -> new Bookmarks(Bookmark.readList(in));
+            case 41 -> readHelloWithBookmarks(in);
             case 2 -> new Open(in.readInt(), in.readList(ByteReader::readString), in.readBoolean());
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
@@ -336,8 +365,6 @@ public sealed interface ToGateway extends Message {
             case 35 -> new Overloaded();
             case 10 -> new Renew(in.readString());
             case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
-            case 12 -> readHello(in).as(Hello.Role.OPERATOR);
-            case 13 -> readHello(in).as(Hello.Role.SHORTCUT);
             case 14 -> new Have(in.readVarint());
             case 15 -> new Adopt(in.readInt(), TxId.read(in), in.readLong());
             case 16 -> new Leave();
@@ -352,6 +379,20 @@ public sealed interface ToGateway extends Message {
             case 33 -> new Delete(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
+    }
+
+    private static Hello readHelloWithBookmarks(ByteReader in) {
+        List<Bookmark> bookmarks = Bookmark.readList(in);
+        return readHello(in.readByte(), in).with(bookmarks);
+    }
+
+    private static Hello readHello(int kind, ByteReader in) {
+        for (Hello.Role role : Hello.Role.values()) {
+            if (role.kind == kind) {
+                return readHello(in).as(role);
+            }
+        }
+        throw new MalformedException("a hello must follow its bookmarks");
     }
 
     private static Hello readHello(ByteReader in) {

@@ -307,6 +307,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Says how far in their groups' histories the frames and excerpts that follow may reach. The process names the latest in each hello. */
+    record Bookmarks(List<Bookmark> bookmarks) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(40).writeList(bookmarks, Bookmark::write);
+        }
+    }
+
     /** What became of an id. */
     enum Resolution {
         COMMITTED,
@@ -348,6 +356,7 @@ public sealed interface ToProcess extends Message {
             case 31 -> new Located(in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 32 -> new Done(in.readInt());
             case 33 -> new Deleted(in.readList(ByteReader::readInt));
+            case 40 -> new Bookmarks(Bookmark.readList(in));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

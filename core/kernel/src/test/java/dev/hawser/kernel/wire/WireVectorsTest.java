@@ -36,6 +36,7 @@ class WireVectorsTest {
     private static final Key KEY = Key.of("a");
     private static final Key OTHER = Key.of("b");
     private static final byte[] OBJECT = Fields.of("n", new byte[] {5});
+    private static final List<Bookmark> BOOKMARKS = List.of(new Bookmark(0, -7, 2), new Bookmark(200, 9, TIME));
     private static final Problem PROBLEM = new Problem(Problem.Code.TRY_ELSEWHERE, "Å ⚓");
 
     @Test
@@ -80,6 +81,10 @@ class WireVectorsTest {
                 new Claim(300, new KeyRange(KEY, OTHER), Claim.Mode.WRITE));
         Map<String, Message> messages = new LinkedHashMap<>();
         messages.put("hello", new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)));
+        messages.put(
+                "helloWithBookmarks",
+                new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)).with(BOOKMARKS));
+        messages.put("bookmarks", new ToGateway.Bookmarks(BOOKMARKS));
         messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
         messages.put("close", new ToGateway.Close(300));
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
@@ -139,6 +144,7 @@ class WireVectorsTest {
 
         Map<String, Message> messages = new LinkedHashMap<>();
         messages.put("welcome", new ToProcess.Welcome(-42, 3, TIME, List.of("127.0.0.1:7400")));
+        messages.put("bookmarks", new ToProcess.Bookmarks(BOOKMARKS));
         messages.put("groups", new ToProcess.Groups(List.of(7, 300), List.of(2, 1)));
         messages.put("moved", new ToProcess.Moved(300, 2));
         messages.put("turnIsNext", new ToProcess.TurnIsNext());

@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
@@ -251,6 +252,37 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /**
+     * Carries a gateway's message that rests on what it, or its process, has seen of the group. A leader whose history lacks one of the
+     * bookmarks does not act on it.
+     *
+     * @param message a {@code ToGroup}, which the sender may have encoded already
+     */
+    record Given(List<Bookmark> bookmarks, Message message) implements ToGroup {
+        /** Returns the bare message if it rests on nothing. */
+        public static Message of(List<Bookmark> bookmarks, Message message) {
+            return bookmarks.stream().allMatch(Bookmark::isNone) ? message : new Given(bookmarks, message);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            message.write(out.writeByte(40).writeList(bookmarks, Bookmark::write));
+        }
+    }
+
+    /**
+     * Asks whether the group's history holds a process's bookmark. The answer goes to the lane as {@code Judged}.
+     *
+     * @param fed the hub's own bookmark. There is no answer unless the history holds that too
+     */
+    record Judge(int lane, long session, Bookmark asked, Bookmark fed) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            asked.write(out.writeByte(41).writeVarint(lane).writeVarint(session));
+            fed.write(out);
+        }
+    }
+
     static ToGroup read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -293,6 +325,8 @@ public sealed interface ToGroup extends Message {
                         in.readBoolean());
             case 18 -> new Piece(in.readLong(), in.readVarint(), SharePiece.read(in));
             case 30 -> new Delete(in.readInt(), IdRanges.read(in));
+            case 40 -> new Given(Bookmark.readList(in), read(in));
+            case 41 -> new Judge(in.readInt(), in.readVarint(), Bookmark.read(in), Bookmark.read(in));
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

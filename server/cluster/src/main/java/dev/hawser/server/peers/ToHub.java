@@ -4,13 +4,14 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import java.util.List;
 
 /** What leaders send to the part of a gateway that follows groups. All replicas would send the same entries. */
 public sealed interface ToHub extends Message {
     /**
-     * Continues a group's feed, for a hub that has exactly the previous index.
+     * Continues a group's feed, for a hub that has exactly the previous index, and of the previous era.
      *
      * @param filter the number of the {@link FeedFilter} that chose the entries
      * @param closed for each share, nothing at or below its time will come in a later feed
@@ -19,7 +20,15 @@ public sealed interface ToHub extends Message {
      * @param seals the shares that leave the group with this piece of the feed, after those entries
      */
     record Feed(
-            int group, long previousIndex, long index, long filter, ClosedTimes closed, Slice entries, List<Seal> seals)
+            int group,
+            long previousIndex,
+            long index,
+            long filter,
+            ClosedTimes closed,
+            Slice entries,
+            List<Seal> seals,
+            long previousEra,
+            long era)
             implements ToHub {
         @Override
         public void write(ByteWriter out) {
@@ -28,18 +37,24 @@ public sealed interface ToHub extends Message {
                     .writeVarint(previousIndex)
                     .writeVarint(index)
                     .writeLong(filter));
-            out.writeSlice(entries).writeList(seals, Seal::write);
+            out.writeSlice(entries)
+                    .writeList(seals, Seal::write)
+                    .writeLong(previousEra)
+                    .writeLong(era);
         }
     }
 
     /**
      * Starts the feed at an index, for a hub that had none or is too far behind. If the index is above the hub's, its
      * copies of the group's shares are useless; if not, this is a stray and means nothing.
+     *
+     * @param after where the era that the hub last named has ended, so that a hub which has got further in it does not skip over its loss
      */
-    record FeedStart(int group, long index, ClosedTimes closed) implements ToHub {
+    record FeedStart(int group, long index, ClosedTimes closed, long era, Bookmark after) implements ToHub {
         @Override
         public void write(ByteWriter out) {
             closed.write(out.writeByte(2).writeVarint(group).writeVarint(index));
+            after.write(out.writeLong(era));
         }
     }
 
@@ -122,6 +137,14 @@ public sealed interface ToHub extends Message {
         }
     }
 
+    /** Answers {@code AskLatest} if the hub has been fed something that the group has since lost. */
+    record Lost(int group, long round) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(40).writeVarint(group).writeVarint(round);
+        }
+    }
+
     static ToHub read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -133,8 +156,11 @@ public sealed interface ToHub extends Message {
                         in.readLong(),
                         ClosedTimes.read(in),
                         in.readSlice(),
-                        in.readList(Seal::read));
-            case 2 -> new FeedStart(in.readInt(), in.readVarint(), ClosedTimes.read(in));
+                        in.readList(Seal::read),
+                        in.readLong(),
+                        in.readLong());
+            case 2 ->
+                new FeedStart(in.readInt(), in.readVarint(), ClosedTimes.read(in), in.readLong(), Bookmark.read(in));
             case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint());
             case 4 ->
                 new CopyChunk(
@@ -145,6 +171,7 @@ public sealed interface ToHub extends Message {
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());
             case 9 -> new Elsewhere(in.readInt(), in.readLong(), in.readInt(), in.readInt());
             case 20 -> new NoCopy(in.readInt(), in.readInt());
+            case 40 -> new Lost(in.readInt(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 
 /** What leaders answer to the part of a gateway that serves sessions. */
@@ -78,6 +79,16 @@ public sealed interface ToLane extends Message {
         }
     }
 
+    /** Answers {@code Judge}. A bookmark that is not held is lost for good. */
+    record Judged(long session, Bookmark asked, Bookmark fed, boolean held) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            asked.write(out.writeByte(40).writeVarint(session));
+            fed.write(out);
+            out.writeBoolean(held);
+        }
+    }
+
     /** What a group knows of a fenced id. */
     enum Finding {
         COMMITTED,
@@ -103,6 +114,7 @@ public sealed interface ToLane extends Message {
                 new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readLong());
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
+            case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

@@ -64,8 +64,25 @@ public final class Gateway {
 
     /** Starts the hub and the lanes, each on its loop. Any thread may call it. */
     public void start() {
-        hubLoop.execute(hub::start);
+        hubLoop.execute(() -> hub.start(this::startAfresh));
         lanes.forEach(lane -> lane.loop().execute(lane::start));
+    }
+
+    /**
+     * Ends all sessions and drops all copies, as they may be of a history that the cluster has lost. The processes come back with their
+     * bookmarks, and those that have seen nothing of the loss carry on. Any thread may call it.
+     */
+    public void startAfresh() {
+        reception.pause();
+        CompletableFuture<?>[] emptied = lanes.stream()
+                .map(lane -> CompletableFuture.runAsync(lane::dismissAll, lane.loop()))
+                .toArray(CompletableFuture<?>[]::new);
+        // The lanes' last requests to the hub are ahead of this on its loop.
+        CompletableFuture.allOf(emptied)
+                .thenRun(() -> hubLoop.execute(() -> {
+                    hub.forgetAll();
+                    reception.resume();
+                }));
     }
 
     /** Starts a session on a new link. It is called on the lane's loop, which the link belongs to. */

@@ -7,6 +7,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.AttemptId;
@@ -197,8 +198,10 @@ final class ScriptedLeader {
                                     filter.number(),
                                     next.closed,
                                     new FeedEntries(next.entries).passing(filter),
-                                    next.seals)
-                            : new ToHub.FeedStart(group, index, closed));
+                                    next.seals,
+                                    0,
+                                    0)
+                            : new ToHub.FeedStart(group, index, closed, 0, Bookmark.none(group)));
             sentIndex = next != null ? sentIndex + 1 : index;
         }
     }

@@ -67,7 +67,7 @@ public final class Wiretap {
     /** Returns the messages in a parcel for a store's group, a hub or a lane, and none for any other. */
     public static List<Message> unpack(Mailbox to, byte[] parcel) {
         return switch (to.kind()) {
-            case GROUP -> to.number() == 0 ? List.of() : readParcel(parcel, ToGroup::read);
+            case GROUP -> to.number() == 0 ? List.of() : readParcel(parcel, Wiretap::readWithoutBookmarks);
             case HUB -> readParcel(parcel, ToHub::read);
             case LANE -> readParcel(parcel, ToLane::read);
             case RAFT, SERVER -> List.of();
@@ -77,6 +77,11 @@ public final class Wiretap {
     /** Returns the messages in what was sent on a link. */
     public static List<Message> unpack(boolean fromProcess, byte[] bytes) {
         return readAll(new ByteReader(bytes), fromProcess ? ToGateway::read : ToProcess::read);
+    }
+
+    private static Message readWithoutBookmarks(ByteReader in) {
+        ToGroup message = ToGroup.read(in);
+        return message instanceof ToGroup.Given given ? given.message() : message;
     }
 
     private static List<Message> readParcel(byte[] parcel, Function<ByteReader, Message> decoder) {

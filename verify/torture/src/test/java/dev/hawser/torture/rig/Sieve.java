@@ -66,9 +66,14 @@ final class Sieve extends InputStream {
                         .array();
     }
 
+    private static Object readWithoutBookmarks(ByteReader in) {
+        ToGroup message = ToGroup.read(in);
+        return message instanceof ToGroup.Given given ? given.message() : message;
+    }
+
     private byte @Nullable [] sift(Mailbox to, byte[] body) {
         Function<ByteReader, Object> decoder = switch (to.kind()) {
-            case GROUP -> to.number() == 0 ? null : ToGroup::read;
+            case GROUP -> to.number() == 0 ? null : Sieve::readWithoutBookmarks;
             case HUB -> ToHub::read;
             case LANE -> ToLane::read;
             default -> null;

@@ -101,7 +101,7 @@ public final class Commits {
             forget(earlier);
         }
         long rank = Ranks.admit(attempt.rank(), routes.clock().now());
-        List<Request> requests = requests(split, rank, bytes);
+        List<Request> requests = requests(caller, split, rank, bytes);
         var flight = new InFlight(
                 attempt, rank, heldBytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
         flight.takenAtMicros = routes.loop().nowMicros();
@@ -137,11 +137,11 @@ public final class Commits {
         return Routes.unavailable(group);
     }
 
-    private List<Request> requests(Split split, long rank, int bytes) {
+    private List<Request> requests(Caller caller, Split split, long rank, int bytes) {
         List<Request> requests = new ArrayList<>(split.groups().size());
         for (Encoded message : split.messages(routes.lane(), rank, bytes)) {
             int group = split.groups().get(requests.size());
-            requests.add(new Request(group, load(group), message));
+            requests.add(new Request(group, load(group), caller.bookmarksIn(group), message));
         }
         return requests;
     }

@@ -2,9 +2,11 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Tally;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +92,7 @@ final class InFlight {
     static final class Request {
         final int group;
         final GroupLoad load;
+        private final List<Bookmark> bookmarks;
         private final Encoded message;
         boolean awaited;
         private int sendings;
@@ -97,9 +100,10 @@ final class InFlight {
         private long sentAtMicros;
         private long repeatMicros;
 
-        Request(int group, GroupLoad load, Encoded message) {
+        Request(int group, GroupLoad load, List<Bookmark> bookmarks, Encoded message) {
             this.group = group;
             this.load = load;
+            this.bookmarks = bookmarks;
             this.message = message;
         }
 
@@ -131,7 +135,7 @@ final class InFlight {
         private void send(Routes routes, long nowMicros) {
             sendings++;
             sentAtMicros = nowMicros;
-            routes.send(group, message);
+            routes.send(group, ToGroup.Given.of(bookmarks, message));
         }
 
         boolean wasRepeated() {

@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
@@ -26,6 +27,7 @@ public final class FrameStream {
     private final Routes routes;
     private final Outlet outlet;
     private final Counts counts;
+    private final Bookmarks bookmarks;
     private final ShareSet open = new ShareSet();
 
     /** Shares that the process wants back once their group answers again. No frame waits for them, or mentions them. */
@@ -63,12 +65,14 @@ public final class FrameStream {
             Pacer pacer,
             Outlet outlet,
             Counts counts,
+            Bookmarks bookmarks,
             long view,
             List<OpenShare> shares,
             boolean watches) {
         this.routes = routes;
         this.outlet = outlet;
         this.counts = counts;
+        this.bookmarks = bookmarks;
         this.view = view;
         this.joins = new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir);
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
@@ -201,6 +205,9 @@ public final class FrameStream {
      * shares further than a frame can take them, since a frame stops at the hot share's closed time, which lags on purpose.
      */
     public ToProcess.Excerpt excerptAfter(long time) {
+        if (!bookmarks.allow(open.groups())) {
+            return new ToProcess.Excerpt(List.of());
+        }
         List<ToProcess.Excerpt.Run> runs = new ArrayList<>();
         long bytes = 0;
         for (OpenShare share : open.shares()) {
@@ -212,6 +219,7 @@ public final class FrameStream {
             runs.add(run);
         }
         open.want(routes, routes.clock().now());
+        bookmarks.tell();
         return new ToProcess.Excerpt(runs);
     }
 
@@ -328,6 +336,9 @@ public final class FrameStream {
             return;
         }
         if (!writer.isUnderWay()) {
+            if (!areHistoriesKnownToAgree()) {
+                return;
+            }
             Frame next = watches ? maker.next(view, onBeat) : maker.nextOnDemand(view);
             if (next == null) {
                 return;
@@ -338,9 +349,20 @@ public final class FrameStream {
         writer.goOn();
     }
 
+    private boolean areHistoriesKnownToAgree() {
+        boolean agree = bookmarks.allow(open.groups());
+        if (!joins.isEmpty()) {
+            for (ShareSet joining : joins.shareSets()) {
+                agree &= bookmarks.allow(joining.groups());
+            }
+        }
+        return agree;
+    }
+
     private void finish(Frame frame) {
         cadence.onFrame();
         counts.frames++;
+        bookmarks.tell();
         outlet.send(new FrameEnd(frame.view(), probeUnderWay));
         moveOn(Math.max(frame.view(), viewFromElsewhere));
         tellOfDeletions();

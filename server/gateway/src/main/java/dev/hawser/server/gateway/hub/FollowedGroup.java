@@ -5,6 +5,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Seal;
@@ -188,7 +189,10 @@ final class FollowedGroup {
     }
 
     void take(FeedStart start) {
-        if (isInUse() && cursor.startsAt(start.index())) {
+        Bookmark fed = progress.fed();
+        boolean followsOn = start.era() == fed.era() || start.after().covers(fed);
+        if (isInUse() && followsOn && cursor.startsAt(start.index())) {
+            progress.setFed(start.era(), start.index());
             unclosed.clear();
             for (HeldShare share : List.copyOf(shares.values())) {
                 // A gateway that was cut off has lost its sessions, and would copy all their shares for nobody.
@@ -207,9 +211,21 @@ final class FollowedGroup {
     }
 
     void take(Feed feed) {
-        if (!takeFilter(feed.filter()) || !cursor.continuesWith(feed)) {
+        boolean isOfAnotherHistory = feed.previousIndex() == cursor.index()
+                && feed.previousEra() != progress.fed().era();
+        if (isOfAnotherHistory || !takeFilter(feed.filter())) {
             return;
         }
+        if (feed.previousIndex() == cursor.index() && feed.era() != feed.previousEra()) {
+            // The last leader may have given out copies with commits that this one lacks.
+            List.copyOf(shares.values()).stream()
+                    .filter(share -> share.isAheadOf(cursor.index()))
+                    .forEach(share -> load(share.tap()));
+        }
+        if (!cursor.continuesWith(feed)) {
+            return;
+        }
+        progress.setFed(feed.era(), feed.index());
 
         for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
             int id = in.readInt();

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Paths;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class GroupProgress {
     private final AtomicLong wanted = new AtomicLong();
     final AtomicBoolean roundRequested = new AtomicBoolean();
     private volatile ClosedTimes closed = ClosedTimes.NONE;
+    private volatile Bookmark fed;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
     private long highestAskedRound;
@@ -39,6 +41,7 @@ public final class GroupProgress {
     GroupProgress(int group, Paths.Group health) {
         this.health = health;
         this.group = group;
+        fed = Bookmark.none(group);
     }
 
     public int group() {
@@ -47,6 +50,24 @@ public final class GroupProgress {
 
     public ClosedTimes closed() {
         return closed;
+    }
+
+    /** Returns how far the hub has taken the feed. It moves before lanes can see anything of the piece that moves it. */
+    public Bookmark fed() {
+        return fed;
+    }
+
+    void setFed(long era, long index) {
+        fed = new Bookmark(group, era, index);
+    }
+
+    /** Forgets all that the group has said. No session may be left. */
+    void forget() {
+        fed = Bookmark.none(group);
+        closed = ClosedTimes.NONE;
+        answers = new RoundAnswer[0];
+        feedStalled = false;
+        wanted.set(0);
     }
 
     /** Returns the highest round whose answer the view has passed, or 0. */

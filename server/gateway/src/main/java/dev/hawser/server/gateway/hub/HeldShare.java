@@ -80,6 +80,11 @@ final class HeldShare {
         resuming = true;
     }
 
+    /** Tells whether its copy is of a later index, and so holds commits that the feed has not shown. */
+    boolean isAheadOf(long index) {
+        return copyIndex > index;
+    }
+
     boolean isResuming() {
         return resuming;
     }

@@ -29,6 +29,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The part of a gateway that follows groups. Any thread may call its methods, except where one says otherwise.
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * its turns such a group is presumed to be within reach, for as long as its leader announces itself and other groups answer.
  */
 public final class Hub {
+    private static final Logger LOG = LoggerFactory.getLogger(Hub.class);
 
     /** Each question costs a group a batch, so one that no session uses is asked at most once in so many ticks. */
     private static final int UNUSED_GROUP_TICKS = 3;
@@ -57,6 +60,7 @@ public final class Hub {
     private final List<IntConsumer> moveListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong round = new AtomicLong();
     private final AtomicLong deletionCount = new AtomicLong();
+    private Runnable onLoss = () -> {};
     private long firstRound;
     private long ticks;
     private boolean heardSinceTick;
@@ -77,8 +81,13 @@ public final class Hub {
         this.folder = new TailFolder(loop);
     }
 
-    /** Starts work. It must be called on the hub's loop. */
-    public void start() {
+    /**
+     * Starts work. It must be called on the hub's loop.
+     *
+     * @param onLoss hears that a group has lost something that it had fed to this hub
+     */
+    public void start(Runnable onLoss) {
+        this.onLoss = onLoss;
         // An answer meant for this server's last run must not pass for one to a new round.
         firstRound = loop.random().nextLong(1, 1L << 62);
         round.set(firstRound);
@@ -86,6 +95,17 @@ public final class Hub {
         paths.onNewLeader(loop, this::leaderChanged);
         loop.every(paths.silence().tickMicros(), this::tick);
         tick();
+    }
+
+    /** Drops every copy, and all that the groups have said. It must be called on the hub's loop, when no session is left. */
+    public void forgetAll() {
+        groups.values().forEach(group -> group.shares().forEach(HeldShare::discard));
+        groups.clear();
+        taps.clear();
+        progressByGroup.values().forEach(GroupProgress::forget);
+        firstRound = round.get();
+        loggedTime = 0;
+        inTouch = false;
     }
 
     /** Has the hub keep a copy of the share, until the tap is released. */
@@ -192,6 +212,9 @@ public final class Hub {
             loggedTime = Math.max(loggedTime, latest.time());
             heardFrom(latest.group(), latest.round());
             group(latest.group()).onLatest();
+        } else if (message instanceof ToHub.Lost lost && hasBegun(lost.round())) {
+            LOG.warn("Group {} has lost entries that this gateway had seen, so it drops all its copies", lost.group());
+            onLoss.run();
         } else if (message instanceof Reached reached && hasBegun(reached.round())) {
             heardFrom(reached.group(), reached.round());
         }
@@ -270,7 +293,12 @@ public final class Hub {
     private void askLatest(FollowedGroup group) {
         long begun = round.incrementAndGet();
         group.progress().askedIn(begun);
-        paths.sendToLeader(courier, group.progress().group(), new AskLatest(begun));
+        send(group.progress().group(), new AskLatest(begun));
+    }
+
+    private void send(int group, ToGroup message) {
+        paths.sendToLeader(
+                courier, group, ToGroup.Given.of(List.of(progress(group).fed()), message));
     }
 
     /** A group that cannot be heard cannot tell of its seals, but the directory knows of the moves and deletions that have ended. */
@@ -290,7 +318,7 @@ public final class Hub {
     private FollowedGroup group(int number) {
         FollowedGroup group = groups.get(number);
         if (group == null) {
-            Consumer<ToGroup> leader = message -> paths.sendToLeader(courier, number, message);
+            Consumer<ToGroup> leader = message -> send(number, message);
             group = new FollowedGroup(
                     settings, loop, progress(number), folder, leader, new GroupOwner(), paths.silence());
             groups.put(number, group);

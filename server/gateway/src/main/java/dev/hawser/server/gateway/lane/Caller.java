@@ -1,8 +1,10 @@
 package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.access.Identity;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A session, as seen by the parts that carry out its requests. */
@@ -12,6 +14,9 @@ public interface Caller {
     /** Returns the share if the session has it open. */
     @Nullable
     OpenShare share(int id);
+
+    /** Returns how far the process may have seen the group's history. */
+    List<Bookmark> bookmarksIn(int group);
 
     /** Sends the message with whatever else this pass of the loop has for the process. A closed session drops it. */
     void send(ToProcess message);

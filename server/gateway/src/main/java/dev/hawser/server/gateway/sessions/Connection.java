@@ -16,6 +16,7 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Outlet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -134,6 +135,11 @@ final class Connection implements Link.Listener {
         if (closedBecause != null && !(hello.operator() && closedBecause.equals(Reception.CUT_OFF))) {
             return closedBecause;
         }
+        if (services.routes().isImpossible(hello.view())
+                && !hello.bookmarks().isEmpty()
+                && services.routes().hub().isInTouch()) {
+            return Bookmarks.LOST;
+        }
         if (services.routes().isImpossible(hello.view()) || hello.shares().size() > Requests.MAX_SHARES) {
             return new Problem(Code.INVALID, "the view lies far in the future, or has too many shares");
         }
@@ -170,8 +176,9 @@ final class Connection implements Link.Listener {
         gatewaysTold = catalog.gateways();
         outlet.send(new Welcome(
                 catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
-        session = new Session(services, outlet, address, identity, hello, shares, this::dismiss);
+        session = new Session(number, services, outlet, address, identity, hello, shares, this::dismiss);
         session.frames().tellOfDeleted(hello.shares(), shares);
+        session.askAboutBookmarks();
     }
 
     /** While a group is down, all its processes ask other gateways for its shares. Those would be copied for nobody when it returns. */
@@ -226,6 +233,7 @@ final class Connection implements Link.Listener {
             tellOfGateways();
             session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
             session.frames().tick();
+            session.askAboutBookmarks();
             session.checkExpiry();
         }
     }

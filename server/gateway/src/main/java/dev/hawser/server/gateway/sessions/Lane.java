@@ -118,6 +118,11 @@ public final class Lane {
         return connection;
     }
 
+    /** Ends every connection, so that the hub can drop its copies. */
+    public void dismissAll() {
+        List.copyOf(connections.values()).forEach(connection -> connection.dismiss(Reception.STARTING_AFRESH));
+    }
+
     /** Returns what completes once the gateway is draining and this lane has no session left. */
     public CompletableFuture<Void> drained() {
         return drained;
@@ -161,6 +166,12 @@ public final class Lane {
             services.turns().take(putOff);
         } else if (message instanceof ToLane.TurnOver over) {
             services.turns().take(over);
+        } else if (message instanceof ToLane.Judged judged) {
+            Connection connection = connections.get(judged.session());
+            Session session = connection == null ? null : connection.session();
+            if (session != null) {
+                session.onJudged(judged);
+            }
         } else if (message instanceof ToLane.Fenced fenced) {
             services.resolver().take(fenced);
         }

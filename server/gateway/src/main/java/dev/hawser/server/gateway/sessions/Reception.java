@@ -16,6 +16,8 @@ public final class Reception {
     static final Problem DRAINING = new Problem(Code.TRY_ELSEWHERE, "the gateway is shutting down");
     static final Problem CUT_OFF = new Problem(Code.TRY_ELSEWHERE, "the gateway can reach no group's leader");
     static final Problem NO_CLUSTER = new Problem(Code.TRY_ELSEWHERE, "the server has not found its cluster yet");
+    static final Problem STARTING_AFRESH = new Problem(
+            Code.TRY_ELSEWHERE, "the gateway drops its copies, as the cluster has lost a part of its history");
     static final Problem FULL = new Problem(Code.TRY_ELSEWHERE, "the gateway has as many sessions as it may");
 
     static final Problem FULL_FOR_IDENTITY =
@@ -26,6 +28,7 @@ public final class Reception {
     private final Catalog catalog;
     private final AtomicInteger sessions = new AtomicInteger();
     private final Map<Integer, Integer> sessionsByOwner = new HashMap<>();
+    private final AtomicInteger pauses = new AtomicInteger();
     private int identified;
     private volatile boolean draining;
 
@@ -40,10 +43,22 @@ public final class Reception {
         if (draining) {
             return DRAINING;
         }
+        if (pauses.get() > 0) {
+            return STARTING_AFRESH;
+        }
         if (catalog.cluster() == 0) {
             return NO_CLUSTER;
         }
         return hub.isInTouch() ? null : CUT_OFF;
+    }
+
+    /** Lets nobody in until {@link #resume}. */
+    public void pause() {
+        pauses.incrementAndGet();
+    }
+
+    public void resume() {
+        pauses.decrementAndGet();
     }
 
     public void startDraining() {

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.sessions;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -15,10 +16,12 @@ import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Committer;
 import dev.hawser.server.gateway.frames.FrameStream;
+import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.turns.TurnTaker;
+import dev.hawser.server.peers.ToLane;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,6 +33,7 @@ final class Session implements Caller {
     private final Outlet outlet;
     private final String address;
     private final Consumer<Problem> dismiss;
+    private final Bookmarks bookmarks;
     private final FrameStream frames;
     private final Committer committer;
     private final TurnTaker turnTaker;
@@ -49,6 +53,7 @@ final class Session implements Caller {
     private boolean closed;
 
     Session(
+            long number,
             Services services,
             Outlet outlet,
             String address,
@@ -64,11 +69,14 @@ final class Session implements Caller {
         this.identifiedAtMicros = services.routes().loop().nowMicros();
         this.pulsedAtMicros = identifiedAtMicros;
         this.shortcut = hello.role() == ToGateway.Hello.Role.SHORTCUT;
+        this.bookmarks = new Bookmarks(services.routes(), number, outlet::send);
+        bookmarks.take(hello.bookmarks());
         this.frames = new FrameStream(
                 services.routes(),
                 services.pacer(),
                 outlet,
                 services.counts(),
+                bookmarks,
                 hello.view(),
                 services.hold(shares, identity),
                 !shortcut);
@@ -106,6 +114,8 @@ final class Session implements Caller {
         } else if (message instanceof ToGateway.Have have) {
             ByteReader.require(!services.routes().isImpossible(have.view()), "a view lies far in the future");
             frames.skipTo(have.view());
+        } else if (message instanceof ToGateway.Bookmarks seen) {
+            bookmarks.take(seen.bookmarks());
         } else if (message instanceof ToGateway.AskExcerpt ask) {
             send(frames.excerptAfter(ask.view()));
         } else if (message instanceof ToGateway.Hurry hurry) {
@@ -194,6 +204,18 @@ final class Session implements Caller {
         renewNext();
     }
 
+    void askAboutBookmarks() {
+        bookmarks.askLeaders();
+    }
+
+    void onJudged(ToLane.Judged judged) {
+        if (bookmarks.take(judged)) {
+            frames.stir();
+        } else {
+            dismiss.accept(Bookmarks.LOST);
+        }
+    }
+
     void checkExpiry() {
         if (identity.validForMicros() != Identity.FOREVER
                 && services.routes().loop().nowMicros() - identifiedAtMicros >= identity.validForMicros()) {
@@ -276,6 +298,11 @@ final class Session implements Caller {
             services.accessLog().onRefused(identity, address, refused.problem());
         }
         outlet.send(message);
+    }
+
+    @Override
+    public List<Bookmark> bookmarksIn(int group) {
+        return bookmarks.behindAttemptsIn(group);
     }
 
     @Override

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Watchdog extends ChannelInboundHandlerAdapter {
     /** Room for a hello with a large token. */
-    static final int MAX_FIRST_MESSAGE_BYTES = 16 << 10;
+    static final int MAX_FIRST_MESSAGE_BYTES = 21 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
     private static final int MAX_STRANGER_BYTES = 2 * MAX_FIRST_MESSAGE_BYTES;

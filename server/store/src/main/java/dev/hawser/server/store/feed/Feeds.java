@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
@@ -36,7 +37,8 @@ public final class Feeds {
         this.tail = tail;
     }
 
-    public void onFollow(int server, ToGroup.Follow follow) {
+    /** The era is the one in which the hub says that it is, or 0. */
+    public void onFollow(int server, ToGroup.Follow follow, long era) {
         Follower follower = followers.get(server);
         boolean isNew = follower == null || follow.rewind() || follow.index() == 0;
         if (follower == null || isNew) {
@@ -48,6 +50,7 @@ public final class Feeds {
             context.sendToHub(
                     server, new ToHub.FilterSet(context.group(), follow.filter().number()));
         }
+        follower.era = era;
         follower.acknowledge(follow.index());
         follower.heardAtMicros = context.nowMicros();
         send(List.of(follower));
@@ -85,7 +88,7 @@ public final class Feeds {
         while (follower.sentIndex < state.index()) {
             FeedStep step = follower.sentIndex == 0 ? null : tail.after(follower.sentIndex);
             if (step == null) {
-                context.sendToHub(follower.server, new ToHub.FeedStart(context.group(), state.index(), state.closed()));
+                context.sendToHub(follower.server, startFor(follower));
                 follower.acknowledge(state.index());
             } else if (follower.unacknowledgedBytes < WINDOW_BYTES) {
                 FeedEntries entries =
@@ -97,7 +100,9 @@ public final class Feeds {
                         follower.filter.number(),
                         step.index() == state.index() ? pledged : step.closed(),
                         entries.passing(follower.filter),
-                        step.seals());
+                        step.seals(),
+                        state.eras().at(step.previousIndex()),
+                        state.eras().at(step.index()));
                 context.sendToHub(follower.server, feed);
                 follower.onSent(step.index(), feed.entries().length() + FeedTail.STEP_OVERHEAD_BYTES);
             } else {
@@ -106,12 +111,19 @@ public final class Feeds {
         }
     }
 
+    private ToHub.FeedStart startFor(Follower follower) {
+        var after = new Bookmark(context.group(), follower.era, state.eras().endOf(follower.era, state.index()));
+        return new ToHub.FeedStart(
+                context.group(), state.index(), state.closed(), state.eras().at(state.index()), after);
+    }
+
     private static final class Follower {
         private record Sent(long index, int bytes) {}
 
         final int server;
         private final Deque<Sent> unacknowledged = new ArrayDeque<>();
         FeedFilter filter;
+        long era;
         long sentIndex;
         long unacknowledgedBytes;
         long heardAtMicros;

@@ -65,6 +65,7 @@ public final class Leader {
     private final LatestTimes latestTimes;
     private final Forgetting forgetting;
     private final Deleter deleter;
+    private final Histories histories;
     private final List<Runnable> onStop = new ArrayList<>();
     private final Set<FenceRequest> fencing = new HashSet<>();
     private long forgotAtMicros;
@@ -100,6 +101,7 @@ public final class Leader {
 
         latestTimes = new LatestTimes(context, state);
         deleter = new Deleter(context, state, batcher);
+        histories = new Histories(context, state, batcher);
         forgetting = new Forgetting(context, state, replica);
     }
 
@@ -114,7 +116,7 @@ public final class Leader {
             }
         }));
         forgotAtMicros = context.nowMicros();
-        batcher.log(null, Haste.NEXT, Batcher.Callback.NONE);
+        batcher.log(new Command.BeginEra(loop.random().nextLong() | 1), Haste.NEXT, Batcher.Callback.NONE);
         announce();
     }
 
@@ -127,6 +129,14 @@ public final class Leader {
     }
 
     public void handle(int server, ToGroup message) {
+        if (!(message instanceof ToGroup.Given given)) {
+            handle(server, message, 0);
+        } else if (histories.admit(server, given)) {
+            handle(server, (ToGroup) given.message(), given.bookmarks().get(0).era());
+        }
+    }
+
+    private void handle(int server, ToGroup message, long sendersEra) {
         if (message instanceof ToGroup.Validate validate) {
             meter.count(validate.attempt());
             scheduler.onValidate(lane(server, validate.lane()), validate);
@@ -152,7 +162,9 @@ public final class Leader {
         } else if (message instanceof ToGroup.Fence fence) {
             fence(lane(server, fence.lane()), fence.id(), fence.adopter());
         } else if (message instanceof ToGroup.Follow follow) {
-            feeds.onFollow(server, follow);
+            feeds.onFollow(server, follow, sendersEra);
+        } else if (message instanceof ToGroup.Judge judge) {
+            histories.judge(server, judge);
         } else if (message instanceof ToGroup.AskLatest ask) {
             if (!batcher.isFull()) {
                 batcher.log(null, Haste.LINGER, unused -> latestTimes.onConfirmed(server, ask.round()));

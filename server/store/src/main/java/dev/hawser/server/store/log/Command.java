@@ -176,6 +176,14 @@ public sealed interface Command {
         }
     }
 
+    /** Opens a leader's first batch. See {@link dev.hawser.server.peers.Eras}. */
+    record BeginEra(long id) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(40).writeLong(id);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -197,6 +205,7 @@ public sealed interface Command {
             case 15 -> new FreeShare(in.readInt(), in.readInt());
             case 16 -> new PlaceShare(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
             case 20 -> new Delete(in.readInt(), IdRanges.read(in));
+            case 40 -> new BeginEra(in.readLong());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

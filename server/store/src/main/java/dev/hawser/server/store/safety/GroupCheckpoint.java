@@ -3,6 +3,7 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.server.peers.Eras;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.shares.ShareObjects;
@@ -54,6 +55,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.last)
                 .writeVarint(state.highestPartner);
         state.deleted.write(header);
+        state.eras.write(header);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
         List<Consumer<ByteWriter>> prepared =
                 state.undecided.all().stream().map(Prepared::freeze).toList();
@@ -93,6 +95,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.last = in.readVarint();
                 state.highestPartner = in.readInt();
                 state.deleted = IdRanges.read(in);
+                state.eras = Eras.read(in);
             }
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);

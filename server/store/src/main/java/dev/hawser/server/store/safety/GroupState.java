@@ -4,8 +4,10 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Eras;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.IdRanges;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a group's replicas agree on. Only an {@link Applier} changes that. */
 public final class GroupState {
+    /** A process or a gateway that has missed more elections than this is taken to be of a lost history. */
+    static final int MAX_ERAS = 16_384;
 
     final IntMap<ShareObjects> shares = new IntMap<>();
     final Undecided undecided = new Undecided();
@@ -34,6 +38,7 @@ public final class GroupState {
     long last;
     int highestPartner;
     IdRanges deleted = IdRanges.NONE;
+    Eras eras = Eras.NONE;
 
     /** No part of the state: how much this replica has freed by dropping shares. */
     long droppedBytes;
@@ -50,6 +55,15 @@ public final class GroupState {
     /** Returns the index of the last batch applied, or 0. */
     public long index() {
         return index;
+    }
+
+    public Eras eras() {
+        return eras;
+    }
+
+    /** Tells whether the bookmark lies in the log that has been applied. */
+    public boolean holds(Bookmark bookmark) {
+        return eras.hold(bookmark, index);
     }
 
     /** Returns the highest time that the group has given out or learned. */

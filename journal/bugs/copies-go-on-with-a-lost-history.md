@@ -1,0 +1,19 @@
+# Gateways and processes go on with a history that their group has lost
+
+Reports: V2 V3 V4 C9. Harm: lost data. State: fixed.
+
+**How it showed.** After a force, or after all disks were put back, a gateway served what the group had lost, and hid later commits or stood still for hours. A running process committed on its copy,
+and the cluster then held a container in two slots.
+
+**Cause.** A hub's place in a feed was a bare index, and a process's view a bare time. A group that has lost the end of its log uses both again.
+
+**Fix.** Each leader logs an era under a random id, and hubs and processes hold bookmarks, which a leader can check against its log ([design.md](../../docs/design.md#why-nothing-is-built-on-a-lost-history)).
+A gateway with a lost bookmark starts afresh. A process with one is closed, and its shares become unavailable. Attempts carry the bookmarks, so the leader's check does not depend on how soon a gateway notices.
+
+Marking only forces would miss a rollback, which looks like a cold start. Comparing a view's time with the end of an era would miss the last 25 ms, which a pledge may have covered, or else close honest processes.
+
+**Cost.** About 12 bytes for each group that has moved on in each frame, as many in each message from a gateway to a leader, and 16 in each piece of a feed. After an election, a process that reconnects with a bookmark of the
+earlier era gets its next frame one round trip between gateway and leader later. A hello may now have 21 KiB. The clients' protocol, the peers' protocol, the groups' logs and their checkpoints have changed.
+A group remembers 16,384 eras, and a process that last saw it before those is closed when it reconnects. A process is also closed if all that it saw of the loss were empty batches.
+
+**Test.** `LostHistoryTest`, and `lost-history.test.ts`. The wiretaps of the simulation and of torture look inside the message that carries the bookmarks, so that they pick out the same messages as before.

@@ -1,0 +1,151 @@
+package dev.hawser.server.gateway.lane;
+
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one session from joining what its process has seen of a group to another history of that group.
+ *
+ * <p>A bookmark that the process brings is <em>pending</em> until the hub's own is known to cover it. From then on the hub answers for
+ * both, since it ends all sessions if the group loses any of its feed. Until then the leader is asked about the bookmark, each attempt
+ * carries it, and the process gets no frame from another era of the group.
+ */
+public final class Bookmarks {
+    public static final Problem LOST = new Problem(
+            Problem.Code.LOST_HISTORY,
+            "the cluster has lost a part of what the client has seen, as it was forced or its disks were put back; connect afresh");
+
+    private final Routes routes;
+    private final long session;
+    private final Consumer<ToProcess> process;
+    private final Map<Integer, Track> tracks = new TreeMap<>();
+    private long toldVersion;
+
+    private static final class Track {
+        final GroupProgress progress;
+        Bookmark pending;
+        long toldIndex;
+        boolean wasJudged;
+
+        /** Whether a frame has been able to hold something of the group. A share may have left it since. */
+        boolean isUsed;
+
+        Track(GroupProgress progress) {
+            this.progress = progress;
+            pending = Bookmark.none(progress.group());
+        }
+
+        boolean isPending(Bookmark fed) {
+            if (!pending.isNone() && fed.covers(pending)) {
+                pending = Bookmark.none(progress.group());
+            }
+            return !pending.isNone();
+        }
+    }
+
+    public Bookmarks(Routes routes, long session, Consumer<ToProcess> process) {
+        this.routes = routes;
+        this.session = session;
+        this.process = process;
+    }
+
+    /** Takes what the process has seen elsewhere. The directory's bookmark has been judged with the hello. */
+    public void take(List<Bookmark> seen) {
+        for (Bookmark bookmark : seen) {
+            if (bookmark.group() == Directory.GROUP) {
+                toldVersion = Math.max(toldVersion, bookmark.index());
+                continue;
+            }
+            Track track = track(bookmark.group());
+            if (bookmark.index() > track.toldIndex) {
+                track.toldIndex = bookmark.index();
+                track.pending = bookmark;
+                track.wasJudged = false;
+            }
+        }
+    }
+
+    /** Asks the leaders about the pending bookmarks. Once will do for a group that the session does not use. */
+    public void askLeaders() {
+        for (Track track : tracks.values()) {
+            Bookmark fed = track.progress.fed();
+            if (track.isPending(fed) && (track.isUsed || !track.wasJudged)) {
+                routes.send(fed.group(), new ToGroup.Judge(routes.lane(), session, track.pending, fed));
+            }
+        }
+    }
+
+    /** Takes a leader's answer, and tells whether the session may go on. */
+    public boolean take(ToLane.Judged judged) {
+        Track track = tracks.get(judged.asked().group());
+        if (track == null || !track.pending.equals(judged.asked())) {
+            return true;
+        }
+        track.wasJudged = true;
+        if (judged.held()
+                && judged.fed().index() >= judged.asked().index()
+                && track.progress.fed().covers(judged.fed())) {
+            track.pending = Bookmark.none(track.progress.group());
+        }
+        return judged.held();
+    }
+
+    /** Returns what an attempt of the process may rest on in the group. */
+    public List<Bookmark> behindAttemptsIn(int group) {
+        Track track = track(group);
+        Bookmark fed = track.progress.fed();
+        return track.isPending(fed) ? List.of(fed, track.pending) : List.of(fed);
+    }
+
+    /** Tells whether the hub's copies of the groups' shares may be sent. A hub that is behind in the same era has nothing wrong. */
+    public boolean allow(GroupProgress[] groups) {
+        boolean allowed = true;
+        for (GroupProgress group : groups) {
+            Track track = track(group.group());
+            Bookmark fed = group.fed();
+            track.isUsed = true;
+            allowed &= !track.isPending(fed) || fed.isNone() || fed.era() == track.pending.era();
+        }
+        return allowed;
+    }
+
+    /** Tells the process how far the hub has got. It is called after copies have been read, and before the process can use them. */
+    public void tell() {
+        List<Bookmark> news = new ArrayList<>();
+        for (Track track : tracks.values()) {
+            Bookmark fed = track.progress.fed();
+            if (track.isUsed && !fed.isNone() && fed.index() > track.toldIndex && !track.isPending(fed)) {
+                track.toldIndex = fed.index();
+                news.add(fed);
+            }
+        }
+        if (!news.isEmpty()) {
+            process.accept(new ToProcess.Bookmarks(news));
+        }
+    }
+
+    /** Tells the process from which directory it gets the ids of shares. */
+    public void tellDirectory(Bookmark directory) {
+        if (!directory.isNone() && directory.index() > toldVersion) {
+            toldVersion = directory.index();
+            process.accept(new ToProcess.Bookmarks(List.of(directory)));
+        }
+    }
+
+    private Track track(int group) {
+        Track known = tracks.get(group);
+        return known != null
+                ? known
+                : tracks.computeIfAbsent(group, unused -> new Track(routes.hub().progress(group)));
+    }
+}

@@ -1,0 +1,69 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.safety.GroupState;
+
+/**
+ * Tells gateways whether what they and their processes have seen is still the group's history.
+ *
+ * <p>A deposed leader lacks what its successor has logged, too. So a bookmark is called lost only once a later batch has been applied.
+ * This leader has then applied all that the group had committed when the question came.
+ */
+final class Histories {
+    private final GroupContext context;
+    private final GroupState state;
+    private final Batcher batcher;
+
+    Histories(GroupContext context, GroupState state, Batcher batcher) {
+        this.context = context;
+        this.state = state;
+        this.batcher = batcher;
+    }
+
+    /** Tells whether the message may be acted on. If not, a hub that asks for a round is told why. */
+    boolean admit(int server, ToGroup.Given given) {
+        for (Bookmark bookmark : given.bookmarks()) {
+            if (!state.holds(bookmark)) {
+                if (given.message() instanceof ToGroup.AskLatest ask) {
+                    ifLost(bookmark, () -> context.sendToHub(server, new ToHub.Lost(context.group(), ask.round())));
+                }
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void judge(int server, ToGroup.Judge judge) {
+        if (!state.holds(judge.fed())) {
+            return;
+        }
+        if (state.holds(judge.asked())) {
+            answer(server, judge, true);
+        } else {
+            ifLost(judge.asked(), () -> answer(server, judge, false));
+        }
+    }
+
+    private void answer(int server, ToGroup.Judge judge, boolean held) {
+        context.courier()
+                .send(
+                        new Mailbox(server, Mailbox.Kind.LANE, judge.lane()),
+                        new ToLane.Judged(judge.session(), judge.asked(), judge.fed(), held));
+    }
+
+    private void ifLost(Bookmark bookmark, Runnable tell) {
+        if (!batcher.isFull()) {
+            batcher.log(null, Haste.LINGER, unused -> {
+                if (!state.holds(bookmark)) {
+                    tell.run();
+                }
+            });
+        }
+    }
+}

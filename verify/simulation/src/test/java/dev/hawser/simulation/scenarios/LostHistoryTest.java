@@ -1,0 +1,268 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
+import dev.hawser.SharedMap;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.Timeline;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A force, or putting all disks back, loses commits. Nothing that is lost may be shown, or built upon, afterwards. */
+class LostHistoryTest {
+    private static final List<String> YARD = List.of("yard");
+
+    private Dice dice = new Dice(1);
+    private SimulatedCluster cluster = start(Shape.plain(3, 3, 2));
+
+    private enum Loss {
+        FORCE,
+        ROLLBACK
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aGatewayThatRunsOnServesOnlyWhatSurvived(Loss loss) {
+        SimulatedClient old = connectWithABox();
+        lose(loss, () -> {
+            move(old, "A-2");
+            for (int i = 0; i < 500; i++) {
+                move(old, "B-" + i);
+            }
+        });
+
+        SimulatedClient restarted = connect();
+
+        assertThat(entries(restarted)).containsOnlyKeys("A-1");
+        assertThat(move(restarted, "A-3")).isInstanceOf(Outcome.Committed.class);
+        assertThat(entries(connect())).containsOnlyKeys("A-3");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aProcessThatRunsOnIsClosedAndCommitsNothingOnWhatWasLost(Loss loss) {
+        SimulatedClient old = connectWithABox();
+        lose(loss, () -> move(old, "A-2"));
+
+        assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
+
+        assertIsClosedAndShowsNothing(old);
+        assertThat(entries(connect())).containsOnlyKeys("A-1");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aProcessThatReturnsLateToRestartedGatewaysIsClosed(Loss loss) {
+        SimulatedClient old = connectWithABox();
+        lose(loss, () -> {
+            move(old, "A-2");
+            old.process().pause(Micros.ofSeconds(600));
+            cluster.gateways().forEach(SimulatedServer::cutPower);
+        });
+        cluster.gateways().forEach(SimulatedServer::start);
+        SimulatedClient planner = connect();
+        for (int i = 0; i < 300; i++) {
+            move(planner, "C-" + i);
+        }
+        passSeconds(10);
+
+        old.process().resume();
+
+        assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
+        assertIsClosedAndShowsNothing(old);
+        assertThat(entries(planner)).containsOnlyKeys("C-299");
+    }
+
+    /** The lost commit lies so close to the last that survives that no time could tell it from a pledge. */
+    @Test
+    void theLossOfASingleMomentIsNoticed() {
+        SimulatedClient old = connectWithABox();
+        List<SimulatedDisk> copies = copyDisks();
+        move(old, "A-2");
+        putBack(copies);
+
+        assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
+        assertThat(entries(connect())).containsOnlyKeys("A-1");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aProcessThatSawNothingOfTheLossCarriesOn(Loss loss) {
+        SimulatedClient other = connectWithABox();
+        SimulatedClient away = connect();
+        Runnable mend = cluster.network().partition(away.name()::equals, SimulatedServer::isServer);
+        passSeconds(12);
+        lose(loss, () -> move(other, "A-2"));
+
+        mend.run();
+        passSeconds(10);
+
+        assertThat(move(away, "A-3")).isInstanceOf(Outcome.Committed.class);
+        assertThat(entries(away)).containsOnlyKeys("A-3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aColdStartDisturbsNoProcess(boolean withTheGateways) {
+        SimulatedClient process = connectWithABox();
+        for (int round = 0; round < 3; round++) {
+            List<SimulatedServer> servers = withTheGateways ? cluster.servers() : cluster.stores();
+            servers.forEach(SimulatedServer::cutPower);
+            passSeconds(1);
+            servers.forEach(SimulatedServer::start);
+            cluster.awaitReady();
+            passSeconds(5);
+
+            assertThat(move(process, "B-" + round)).isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    /** Processes keep moving one box, at any moment of the loss and of the recovery. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBoxIsNeverInTwoSlots(long seed) {
+        dice = new Dice(seed);
+        Shape shape = Shape.plain(3, 3, 2);
+        cluster = start(dice.chance(0.5) ? shape : shape.withGatewaysOnStores());
+        List<SimulatedClient> processes = List.of(connectWithABox(), connect(), connect());
+        processes.forEach(process -> keepMoving(process, 0));
+        cluster.timeline().runFor(dice.scaled(1_000, 500_000));
+
+        lose(dice.chance(0.5) ? Loss.FORCE : Loss.ROLLBACK, () -> {
+            cluster.timeline().runFor(dice.scaled(100, 500_000));
+            if (dice.chance(0.5)) {
+                cluster.gateways().get(0).process().pause(dice.scaled(100_000, 10_000_000));
+            }
+            processes.get(0).process().pause(dice.scaled(100_000, 10_000_000));
+        });
+        SimulatedClient witness = connect();
+        for (int second = 0; second < 12; second++) {
+            passSeconds(1);
+            assertThat(slots(witness).entries(witness.hawser().snapshot())).hasSize(1);
+        }
+
+        for (SimulatedClient process : processes) {
+            if (process.hawser().state() != ConnectionState.CLOSED) {
+                assertThat(slots(process).entries(process.hawser().snapshot())).hasSize(1);
+                assertThat(process.hawser().snapshot().age()).hasSeconds(0);
+            }
+        }
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("loss.seeds", 8));
+    }
+
+    private void keepMoving(SimulatedClient process, int count) {
+        process.when(startMoving(process, process.name() + count), (outcome, failure) -> {
+            if (process.hawser().state() != ConnectionState.CLOSED) {
+                process.loop().schedule(20_000, () -> keepMoving(process, count + 1));
+            }
+        });
+    }
+
+    private void lose(Loss loss, Runnable work) {
+        List<SimulatedDisk> copies = copyDisks();
+        List<SimulatedServer> stores = cluster.stores();
+        work.run();
+        if (loss == Loss.ROLLBACK) {
+            putBack(copies);
+            return;
+        }
+        // The first store has burnt, and the others have only old disks.
+        stores.get(0).cutPower();
+        for (int i = 1; i < stores.size(); i++) {
+            stores.get(i).swapDisk(copies.get(i));
+        }
+        stores.subList(1, stores.size()).forEach(SimulatedServer::start);
+        passSeconds(3);
+        var forced = new CompletableFuture<String>();
+        stores.get(1)
+                .catalog()
+                .admin(
+                        "force-rejoin",
+                        Json.write(Order.forGroup(null)),
+                        cluster.newClient(0).loop(),
+                        Answer.of(forced::complete, problem -> forced.complete(problem.text())));
+        assertThat(await(forced)).contains("told to vote");
+        passSeconds(7);
+    }
+
+    private List<SimulatedDisk> copyDisks() {
+        return cluster.stores().stream().map(store -> store.disk().copy()).toList();
+    }
+
+    private void putBack(List<SimulatedDisk> copies) {
+        for (int i = 0; i < copies.size(); i++) {
+            cluster.stores().get(i).swapDisk(copies.get(i));
+        }
+        cluster.stores().forEach(SimulatedServer::start);
+        passSeconds(5);
+    }
+
+    private SimulatedCluster start(Shape shape) {
+        var started = new SimulatedCluster(shape, dice.fork(), new Timeline(null));
+        started.awaitReady();
+        return started;
+    }
+
+    private SimulatedClient connect() {
+        return cluster.connect(YARD);
+    }
+
+    private SimulatedClient connectWithABox() {
+        SimulatedClient process = connect();
+        await(process.hawser().runAsync(tx -> slots(process).put(tx, "A-1", "MSKU1")));
+        passSeconds(1);
+        return process;
+    }
+
+    private Outcome<?> move(SimulatedClient process, String to) {
+        return await(startMoving(process, to));
+    }
+
+    private static CompletableFuture<? extends Outcome<?>> startMoving(SimulatedClient process, String to) {
+        SharedMap<String, String> slots = slots(process);
+        return process.hawser().runAsync(tx -> slots.moveTo(tx, slots.keys(tx).get(0), slots, to));
+    }
+
+    private Map<String, String> entries(SimulatedClient process) {
+        passSeconds(1);
+        return slots(process).entries(process.hawser().snapshot());
+    }
+
+    private static SharedMap<String, String> slots(SimulatedClient process) {
+        return process.share("yard").map("slots", String.class);
+    }
+
+    private static void assertIsClosedAndShowsNothing(SimulatedClient process) {
+        assertThat(process.hawser().state()).isEqualTo(ConnectionState.CLOSED);
+        assertThat(process.hawser().snapshot().unavailableShares()).containsExactly("yard");
+    }
+
+    private void passSeconds(int seconds) {
+        cluster.timeline().runFor(Micros.ofSeconds(seconds));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        return cluster.await(future, Micros.ofSeconds(30), "the story goes on");
+    }
+}
