@@ -47,6 +47,19 @@ interface Codec {
         return true;
     }
 
+    /**
+     * Returns whether the value, as an edit, would keep a part of some stored value. What is written then depends on what is stored,
+     * also if the snapshot shows nothing to keep.
+     */
+    default boolean mayKeep(@Nullable Object value) {
+        return false;
+    }
+
+    /** Returns whether the value may be a changed copy of the stored one, without its hidden parts. */
+    default boolean mayBeRebuiltFrom(@Nullable Object value, Slice stored) {
+        return mayKeep(value);
+    }
+
     /** Encodes a value together with the hidden parts of a stored one, which {@link #hides} some. */
     default byte[] encodeKeeping(@Nullable Object value, Slice stored) {
         return encodeNullable(value);
@@ -72,9 +85,21 @@ interface Codec {
     default byte[] encodeOver(@Nullable Object value, @Nullable Slice stored) {
         try {
             return stored != null && hides(stored) ? encodeKeeping(value, stored) : encodeNullable(value);
-        } catch (MalformedException | MappingException unreadable) {
+        } catch (MalformedException | MappingException failure) {
+            if (stored == null || canRead(stored)) {
+                throw failure;
+            }
             // Writing over a value that cannot be read is the only way to repair it.
             return encodeNullable(value);
+        }
+    }
+
+    private boolean canRead(Slice stored) {
+        try {
+            decodeNullable(stored);
+            return true;
+        } catch (MalformedException | MappingException unreadable) {
+            return false;
         }
     }
 }

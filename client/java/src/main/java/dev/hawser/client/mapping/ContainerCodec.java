@@ -1,10 +1,37 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
+import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.Slice;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /** What the mappings of lists, sets and maps have in common. */
 interface ContainerCodec extends Codec {
     /** A missing field is read as an empty container, so a null must be stored to come back as one. */
     @Override
     default boolean omitsNull() {
         return false;
+    }
+
+    /** Refuses an edit that drops an element with hidden parts, and adds one that may be a changed copy of it. */
+    static void requireNoneRebuilt(
+            Codec element, List<Slice> stored, List<byte[]> written, Collection<@Nullable Object> added) {
+        Set<byte[]> kept = new TreeSet<>(Arrays::compareUnsigned);
+        kept.addAll(written);
+        for (Slice old : stored) {
+            if (element.hides(old)
+                    && !kept.contains(Values.copy(old))
+                    && added.stream().anyMatch(item -> element.mayBeRebuiltFrom(item, old))) {
+                throw new MappingException("This edit of a nested list or set drops an element with fields that this "
+                        + "version does not know, and adds one that was built. If that is a changed copy, it would lose "
+                        + "those fields: keep such elements in a Map, a SharedList or a SharedMap. If it is another "
+                        + "thing, remove the old element in one put, and add the new one in a second.");
+            }
+        }
     }
 }

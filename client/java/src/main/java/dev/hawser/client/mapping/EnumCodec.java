@@ -52,6 +52,11 @@ final class EnumCodec implements Codec {
     }
 
     @Override
+    public boolean mayKeep(@Nullable Object value) {
+        return Objects.equals(value, byName.get(STAND_IN));
+    }
+
+    @Override
     public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
         return Objects.equals(value, decode(stored)) ? Values.copy(stored) : encodeNullable(value);
     }

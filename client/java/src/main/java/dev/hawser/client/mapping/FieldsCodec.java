@@ -40,6 +40,16 @@ interface FieldsCodec extends Codec {
     }
 
     @Override
+    default boolean mayKeep(@Nullable Object value) {
+        return value != null && !ReadRecords.wasRead(value);
+    }
+
+    @Override
+    default boolean mayBeRebuiltFrom(@Nullable Object value, Slice stored) {
+        return value != null && mayKeep(value) && recordFor(value).equals(recordIn(Tag.RECORD.payload(stored)));
+    }
+
+    @Override
     default byte[] encodeKeeping(@Nullable Object value, Slice stored) {
         if (value == null) {
             return Values.NULL;

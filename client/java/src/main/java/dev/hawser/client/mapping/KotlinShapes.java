@@ -60,6 +60,12 @@ final class KotlinShapes {
         if (Stream.of(type.getFields()).noneMatch(field -> field.getName().equals("INSTANCE"))) {
             return null;
         }
+        if (type.getSimpleName().equals(SealedCodec.STAND_IN)
+                && JvmClassMappingKt.getKotlinClass(type).isData()) {
+            // All instances of a data object are equal, so each unknown value can be read as one of its own.
+            MethodHandle constructor = Shape.lookupFor(type).findConstructor(type, MethodType.methodType(void.class));
+            return new Shape(type, List.of(), Shape.calling(constructor), false);
+        }
         MethodHandle instance = Shape.lookupFor(type).findStaticGetter(type, "INSTANCE", type);
         return new Shape(type, List.of(), Shape.calling(instance), true);
     }

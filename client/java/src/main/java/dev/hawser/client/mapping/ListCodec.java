@@ -40,9 +40,15 @@ record ListCodec(Codec element) implements ContainerCodec {
                 && Values.toParts(Tag.LIST, stored).stream().anyMatch(element::hides);
     }
 
+    @Override
+    public boolean mayKeep(@Nullable Object value) {
+        return value != null
+                && (element instanceof EnumCodec || ((List<?>) value).stream().anyMatch(element::mayKeep));
+    }
+
     /**
      * An element that equals a stored one is taken for it, wherever it has moved. An edited one cannot be told from a new
-     * one, and matching by position would hand one element's fields to another.
+     * one, and matching by position would hand one element's fields to another. So such an edit is refused.
      */
     @Override
     public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
@@ -56,10 +62,16 @@ record ListCodec(Codec element) implements ContainerCodec {
                     .add(part);
         }
         List<byte[]> parts = new ArrayList<>();
+        List<@Nullable Object> added = new ArrayList<>();
         for (Object item : (List<?>) value) {
             Deque<Slice> equal = storedByValue.get(item);
-            parts.add(element.encodeOver(item, equal == null ? null : equal.poll()));
+            Slice match = equal == null ? null : equal.poll();
+            if (match == null) {
+                added.add(item);
+            }
+            parts.add(element.encodeOver(item, match));
         }
+        ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.LIST, stored), parts, added);
         return Values.ofParts(Tag.LIST, parts);
     }
 }

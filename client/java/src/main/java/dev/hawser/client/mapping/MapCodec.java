@@ -53,6 +53,13 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
         return false;
     }
 
+    @Override
+    public boolean mayKeep(@Nullable Object value) {
+        return value != null
+                && (!(keys instanceof ScalarCodec)
+                        || ((Map<?, ?>) value).values().stream().anyMatch(values::mayKeep));
+    }
+
     /** A value is an edit of the stored one under the same key. */
     @Override
     public byte[] encodeKeeping(@Nullable Object value, Slice stored) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,8 +130,8 @@ public final class ObjectMapper<T> {
     /** Writes an {@link Update}. */
     public void update(ShareWriter share, Key key, Update update) {
         // Expecting no plain value keeps the fields from being merged into one.
-        byte[] expected = fieldsOf(update.guards(), withoutPlainValue());
-        byte[] patch = requireSize(fieldsOf(update.values(), new ByteWriter()));
+        byte[] expected = fieldsOf(update.guards(), () -> null, withoutPlainValue());
+        byte[] patch = requireSize(fieldsOf(update.values(), () -> share.get(key), new ByteWriter()));
         Guard guard = new Guard.Matches(key, expected);
         if (share.writesTo(key).isEmpty()) {
             share.guard(guard);
@@ -171,7 +172,7 @@ public final class ObjectMapper<T> {
 
     /** An enum's stand-in that is written back where it was read must not replace the constant that it stands for. */
     private boolean standsForStored(ShareWriter share, Key key, T value) {
-        byte[] object = share.hasRead(key) ? share.peek(key) : null;
+        byte[] object = codec.mayKeep(value) ? share.get(key) : null;
         Slice stored = object == null ? null : Fields.find(object, PLAIN_FIELD);
         return stored != null && Values.compare(stored, codec.encodeOver(value, stored)) == 0;
     }
@@ -203,6 +204,10 @@ public final class ObjectMapper<T> {
         } else {
             requireRelated(share, key, record, stored);
         }
+        if (!share.hasRead(key) && record.mayKeepInsideFields(value)) {
+            // A patch replaces whole fields, and so would erase what is stored inside them after the snapshot.
+            share.dependOn(key);
+        }
         boolean edits = stored != null && !isPlain(stored) && record.equals(fields.recordIn(Slice.of(stored)));
         Slice edited = Slice.of(stored != null && edits ? stored : Fields.NONE);
         if (share.hasRead(key)) {
@@ -212,18 +217,8 @@ public final class ObjectMapper<T> {
         // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are
         // kept too.
         ByteWriter patch = withoutPlainValue();
-        FieldCursor storedFields = new FieldCursor(edited);
         for (Component component : record.components()) {
-            Object fresh = component.property().in(value);
-            byte[] alone = component.codec().encodeNullable(fresh);
-            Slice old = storedFields.advanceTo(component.storedName());
-            byte[] field = old == null || component.codec() instanceof ScalarCodec
-                    ? alone
-                    : component.codec().encodeOver(fresh, old);
-            if (!Arrays.equals(field, alone)) {
-                // Part of the stored value is written back, which is only right if it is still there at commit.
-                share.dependOn(key);
-            }
+            byte[] field = component.codec().encodeNullable(component.property().in(value));
             patch.writeBytes(component.storedName()).writeBytes(component.omits(field) ? REMOVED : field);
         }
         share.write(new Change.Patch(key, requireSize(patch.toArray())));
@@ -256,6 +251,8 @@ public final class ObjectMapper<T> {
                 throw new MappingException(unrelated(record, stored));
             }
         } catch (MappingException e) {
+            // The refusal holds only if the object is still there.
+            share.dependOn(key);
             throw new MappingException(
                     "Cannot merge a " + type.getSimpleName() + " into "
                             + describe(share.base().name(), key) + ". " + e.getMessage()
@@ -316,14 +313,21 @@ public final class ObjectMapper<T> {
         return new ByteWriter().writeString(PLAIN_FIELD).writeBytes(REMOVED);
     }
 
-    private byte[] fieldsOf(Map<String, @Nullable Object> values, ByteWriter fields) {
+    /** Encodes the named fields. The object that they edit is asked for only if one of them may keep a part of it. */
+    private byte[] fieldsOf(
+            Map<String, @Nullable Object> values, Supplier<byte @Nullable []> edited, ByteWriter fields) {
         if (!(codec instanceof RecordCodec record)) {
             throw new MappingException("Only a record has fields to update. Put the whole " + type.getName() + ".");
         }
         Set<String> unmatched = new TreeSet<>(values.keySet());
         for (Component component : record.components()) {
             if (unmatched.remove(component.name())) {
-                byte[] value = encodeField(component, values.get(component.name()));
+                Object fresh = values.get(component.name());
+                byte[] value = encodeField(component, fresh);
+                byte[] stored = component.codec().mayKeep(fresh) ? edited.get() : null;
+                if (stored != null) {
+                    value = component.codec().encodeOver(fresh, Fields.find(stored, component.name()));
+                }
                 fields.writeBytes(component.storedName()).writeBytes(component.omits(value) ? REMOVED : value);
             }
         }

@@ -27,6 +27,11 @@ record OptionalCodec(Codec content) implements Codec {
     }
 
     @Override
+    public boolean mayKeep(@Nullable Object value) {
+        return content.mayKeep(value == null ? null : ((Optional<?>) value).orElse(null));
+    }
+
+    @Override
     public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
         return content.encodeKeeping(value == null ? null : ((Optional<?>) value).orElse(null), stored);
     }

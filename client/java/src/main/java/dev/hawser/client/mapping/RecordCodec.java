@@ -11,13 +11,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a record's components by name, in the order of the names' bytes, so that versions can differ in them. */
 final class RecordCodec implements FieldsCodec {
+    /** Stands for any enum constant that this version lacks, as none has the empty name. */
+    private static final Slice UNKNOWN_CONSTANT = Slice.of(Values.ofString(""));
+
     private final Shape shape;
     private final List<Component> components = new ArrayList<>();
+    private boolean isStandIn;
 
     /** Makes a codec that {@link #mapComponents} must complete. They are two steps because a record may hold its own type. */
     RecordCodec(Shape shape) {
@@ -35,6 +40,11 @@ final class RecordCodec implements FieldsCodec {
     void add(Component component) {
         components.add(component);
         components.sort(Comparator.comparing(Component::storedName, Arrays::compareUnsigned));
+    }
+
+    /** Says that it reads those choices of a sealed type that this version lacks. */
+    void markAsStandIn() {
+        isStandIn = true;
     }
 
     /** Returns the components in stored order. */
@@ -60,18 +70,61 @@ final class RecordCodec implements FieldsCodec {
     byte[] encodeFields(Object record, @Nullable Slice edited, ByteWriter out) {
         byte[] stored = ReadRecords.hiddenFrom(record);
         Slice kept = Slice.of(stored == null ? Fields.NONE : stored);
-        FieldCursor cursor = new FieldCursor(edited != null && !ReadRecords.wasRead(record) ? edited : kept);
+        Slice fields = edited != null && !ReadRecords.wasRead(record) ? edited : kept;
+        if (isStandIn && shape.isSingleton() && fields.length() == 0) {
+            throw new MappingException("This " + shape.type().getName() + " stands for a value that this version does not "
+                    + "know, and a plain object cannot carry that. Declare it as a data object, or use moveTo.");
+        }
+        FieldCursor cursor = new FieldCursor(fields);
         for (Component component : components) {
             cursor.copyUntil(component.storedName(), out);
-            byte[] value = component
-                    .codec()
-                    .encodeOver(component.property().in(record), cursor.advanceTo(component.storedName()));
+            Object fresh = component.property().in(record);
+            Slice old = cursor.advanceTo(component.storedName());
+            byte[] value = old != null && wasMadeOf(fields, component, old, fresh)
+                    ? Values.copy(old)
+                    : component.codec().encodeOver(fresh, old);
             if (!component.omits(value)) {
                 out.writeBytes(component.storedName()).writeBytes(value);
             }
         }
         cursor.copyUntil(null, out);
         return out.toArray();
+    }
+
+    /** Returns whether the value is what the constructor puts in place of a stored one that this version cannot show. */
+    private boolean wasMadeOf(Slice fields, Component component, Slice old, @Nullable Object value) {
+        try {
+            return component.codec().hides(old)
+                    && !Objects.equals(value, component.codec().decodeNullable(old))
+                    && Objects.equals(value, component.property().in(decodeFields(fields)));
+        } catch (MalformedException | MappingException unreadable) {
+            return false;
+        }
+    }
+
+    /** Returns whether some field of the record, as an edit, would keep a part of some stored field. */
+    boolean mayKeepInsideFields(Object record) {
+        for (Component component : components) {
+            Object value = component.property().in(record);
+            if (component.codec().mayKeep(value)
+                    || (component.codec().hides(UNKNOWN_CONSTANT) && isDefaultForUnknown(record, component))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the constructor would give the enum field its present value in place of an unknown constant. */
+    private boolean isDefaultForUnknown(Object record, Component component) {
+        @Nullable Object[] arguments = new Object[shape.properties().size()];
+        Arrays.setAll(arguments, position -> shape.properties().get(position).in(record));
+        arguments[component.position()] = component.codec().decode(UNKNOWN_CONSTANT);
+        try {
+            Shape.Property property = component.property();
+            return Objects.equals(property.in(record), property.in(shape.build(arguments)));
+        } catch (MappingException rejected) {
+            return false;
+        }
     }
 
     @Override
@@ -88,7 +141,7 @@ final class RecordCodec implements FieldsCodec {
         }
         Object record = shape.build(arguments);
         if (!shape.isSingleton()) {
-            ReadRecords.remember(record, hides || cursor.hasOthers() ? Values.copy(fields) : null);
+            ReadRecords.remember(record, hides || cursor.hasOthers() ? fields : null);
         }
         return record;
     }

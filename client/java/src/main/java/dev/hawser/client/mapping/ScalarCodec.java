@@ -66,8 +66,8 @@ record ScalarCodec(
                 .primitive(short.class, Short.class, (short) 0);
         table.whole(Byte.class, Byte.MIN_VALUE, Byte.MAX_VALUE, Long::byteValue)
                 .primitive(byte.class, Byte.class, (byte) 0);
-        table.add(Double.class, Values::ofDouble, Values::toDouble).primitive(double.class, Double.class, 0d);
-        table.add(Float.class, number -> Values.ofDouble(number.doubleValue()), value -> (float) Values.toDouble(value))
+        table.add(Double.class, Values::ofDouble, ScalarCodec::toDouble).primitive(double.class, Double.class, 0d);
+        table.add(Float.class, number -> Values.ofDouble(number.doubleValue()), value -> (float) toDouble(value))
                 .primitive(float.class, Float.class, 0f);
         table.text(Character.class, ScalarCodec::onlyCharacter).primitive(char.class, Character.class, '\0');
         table.add(String.class, Values::ofString, Values::toString)
@@ -87,12 +87,30 @@ record ScalarCodec(
                 .text(OffsetDateTime.class, OffsetDateTime::parse)
                 .text(ZonedDateTime.class, ZonedDateTime::parse)
                 .text(Year.class, Year::parse)
-                .text(YearMonth.class, YearMonth::parse)
+                .text(YearMonth.class, text -> YearMonth.parse(withSignOfLongYear(text)))
                 .text(MonthDay.class, MonthDay::parse)
                 .text(Period.class, Period::parse)
                 .text(ZoneId.class, ZoneId::of)
                 .text(ZoneOffset.class, ZoneOffset::of);
         return table.codecs();
+    }
+
+    /** Also reads a decimal that fits, which a version with a wider field has written. */
+    private static double toDouble(Slice value) {
+        if (!Tag.DECIMAL.marks(value)) {
+            return Values.toDouble(value);
+        }
+        BigDecimal decimal = Values.toDecimal(value);
+        double number = decimal.doubleValue();
+        if (!Double.isFinite(number) || BigDecimal.valueOf(number).compareTo(decimal) != 0) {
+            throw new MalformedException(decimal + " is no Double");
+        }
+        return number;
+    }
+
+    /** A month is written without the plus that its parser demands before a year of five digits or more. */
+    private static String withSignOfLongYear(String month) {
+        return month.indexOf('-') > 4 && !month.startsWith("+") ? "+" + month : month;
     }
 
     private static Character onlyCharacter(String text) {
@@ -124,7 +142,7 @@ record ScalarCodec(
                 return Values.ofLong(number);
             };
             Function<Slice, T> decoder = value -> {
-                long number = Values.toLong(value);
+                long number = Tag.DECIMAL.marks(value) ? Values.toDecimal(value).longValueExact() : Values.toLong(value);
                 if (number < min || number > max) {
                     throw new MalformedException(number + " is no " + type.getSimpleName());
                 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SealedCodec implements FieldsCodec {
     private static final String TYPE_FIELD = "$type";
     private static final byte[] STORED_TYPE_FIELD = TYPE_FIELD.getBytes(StandardCharsets.UTF_8);
-    private static final String STAND_IN = "Unknown";
+    static final String STAND_IN = "Unknown";
 
     private final Class<?> type;
     private final Map<Class<?>, RecordCodec> byClass = new HashMap<>();
@@ -43,6 +43,7 @@ final class SealedCodec implements FieldsCodec {
         }
         if (name.equals(STAND_IN) && codec.components().isEmpty()) {
             standIn = codec;
+            codec.markAsStandIn();
             return;
         }
         MethodHandle accessor =

@@ -44,6 +44,11 @@ record SetCodec(Codec element) implements ContainerCodec {
                 && Values.toParts(Tag.SET, stored).stream().anyMatch(element::hides);
     }
 
+    @Override
+    public boolean mayKeep(@Nullable Object value) {
+        return value != null && !(element instanceof ScalarCodec);
+    }
+
     /** An element that is still there keeps its stored form, and so does one that the application never saw. */
     @Override
     public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
@@ -66,6 +71,7 @@ record SetCodec(Codec element) implements ContainerCodec {
             }
         }
         parts.addAll(element.encodeEach(added));
+        ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.SET, stored), parts, added);
         return Values.ofParts(Tag.SET, sorted(parts));
     }
 

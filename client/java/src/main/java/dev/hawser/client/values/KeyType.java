@@ -12,15 +12,7 @@ public enum KeyType {
     STRING {
         @Override
         public byte[] encode(Object key) {
-            String text = (String) key;
-            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-            // The encoder turns half a surrogate pair into a question mark, which would make two keys one.
-            for (byte unit : bytes) {
-                if (unit == '?' && !text.equals(new String(bytes, StandardCharsets.UTF_8))) {
-                    throw new IllegalArgumentException("The key '" + text + "' is not well-formed Unicode.");
-                }
-            }
-            return bytes;
+            return Values.utf8((String) key);
         }
 
         @Override

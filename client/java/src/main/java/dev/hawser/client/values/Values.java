@@ -68,7 +68,26 @@ public final class Values {
     }
 
     public static byte[] ofString(String value) {
-        return Tag.STRING.with(value.getBytes(StandardCharsets.UTF_8));
+        return Tag.STRING.with(utf8(value));
+    }
+
+    /**
+     * Encodes text that must come back as it is.
+     *
+     * @throws IllegalArgumentException if it has half a surrogate pair, which the JDK would turn into a question mark
+     */
+    public static byte[] utf8(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isSurrogate(text.charAt(i))) {
+                if (text.codePointAt(i) <= Character.MAX_VALUE) {
+                    throw new IllegalArgumentException("The text that has '" + text.substring(Math.max(0, i - 40), i)
+                            + "' before index " + i + " is not well-formed Unicode: half a surrogate pair is there. "
+                            + "Cut text between code points, or store it as bytes.");
+                }
+                i++;
+            }
+        }
+        return text.getBytes(StandardCharsets.UTF_8);
     }
 
     public static String toString(Slice value) {

@@ -10,11 +10,13 @@ import dev.hawser.client.values.Tag;
 import dev.hawser.kernel.objects.Fields;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Period;
 import java.time.Year;
 import java.time.YearMonth;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayDeque;
 import java.util.Date;
@@ -126,6 +128,29 @@ class MappingTest {
             }
         }
         assertThat(rejected).isPositive();
+    }
+
+    @Test
+    void textWithHalfASurrogatePairIsRefused() {
+        ObjectMapper<String> texts = ObjectMapper.of(String.class);
+        String whole = "Reefer? \uD83E\uDDCA";
+
+        assertThat(texts.decode(texts.encode(whole))).isEqualTo(whole);
+        for (String cut : List.of(whole.substring(0, 9), whole.substring(9), "\uD83E" + whole)) {
+            assertThatThrownBy(() -> texts.encode(cut)).hasMessageContaining("surrogate");
+        }
+        assertThatThrownBy(() -> ObjectMapper.of(Character.class).encode('\uD83E')).hasMessageContaining("surrogate");
+    }
+
+    @Test
+    void datesOfEveryYearComeBack() {
+        record Dates(Year year, YearMonth month, LocalDate day, ZonedDateTime time) {}
+        ObjectMapper<Dates> mapper = ObjectMapper.of(Dates.class);
+        for (int year : List.of(Year.MIN_VALUE, -10_000, -5, 0, 5, 999, 9_999, 10_000, 99_999, Year.MAX_VALUE)) {
+            LocalDate day = LocalDate.of(year, 6, 1);
+            var dates = new Dates(Year.of(year), YearMonth.from(day), day, day.atStartOfDay(ZoneOffset.UTC));
+            assertThat(mapper.decode(mapper.encode(dates))).isEqualTo(dates);
+        }
     }
 
     private static <T> void assertRoundTrip(Class<T> type, T value) {

@@ -1,7 +1,10 @@
 package dev.hawser.client.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.MappingException;
+import dev.hawser.Update;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareWriter;
@@ -9,6 +12,9 @@ import dev.hawser.client.values.Values;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +57,12 @@ class VersionsTest {
             List<OldStop> route,
             Set<OldStatus> history,
             Map<OldStatus, OldStop> where) {}
+
+    record Defaulting(int weight, OldStatus status) {
+        Defaulting {
+            status = Objects.requireNonNullElse(status, OldStatus.EMPTY);
+        }
+    }
 
     private static final NewBox STORED = new NewBox(
             1,
@@ -151,12 +163,108 @@ class VersionsTest {
         assertThat(stored().status()).isEqualTo(NewStatus.QUARANTINED);
     }
 
+    @Test
+    void anElementThatMayHaveBeenRebuiltIsRefusedRatherThanStripped() {
+        record Routed(List<OldStop> route) {}
+        ObjectMapper<Routed> mapper = ObjectMapper.of(Routed.class);
+        var rebuilt = new Routed(List.of(new OldStop("Hull"), new OldStop("Kiel")));
+
+        assertThatThrownBy(() -> mapper.put(share, KEY, rebuilt)).isInstanceOf(MappingException.class);
+        assertThat(stored()).isEqualTo(STORED);
+
+        mapper.put(share, KEY, new Routed(List.of(new OldStop("Kiel"))));
+        mapper.put(share, KEY, rebuilt);
+        assertThat(stored().route()).containsExactly(new NewStop("Hull", 0), new NewStop("Kiel", 2));
+    }
+
+    @Test
+    void soIsOneOfASet() {
+        record NewTour(Set<NewStop> stops) {}
+        record OldTour(Set<OldStop> stops) {}
+        ShareWriter tours = shareWith(ObjectMapper.of(NewTour.class).encode(new NewTour(Set.of(new NewStop("Oslo", 4)))));
+
+        assertThatThrownBy(() -> ObjectMapper.of(OldTour.class).put(tours, KEY, new OldTour(Set.of(new OldStop("Hull")))))
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void anUpdateOfANestedRecordKeepsItsUnknownFields() {
+        old.update(share, KEY, Update.set("weight", 2));
+        assertThat(share.hasRead(KEY)).isFalse();
+
+        old.update(share, KEY, Update.set("next", new OldStop("Bergen")));
+
+        assertThat(share.hasRead(KEY)).isTrue();
+        assertThat(stored().next()).isEqualTo(new NewStop("Bergen", 4));
+    }
+
+    @Test
+    void aPutThatCouldKeepANestedPartReadsThoughItsSnapshotShowsNone() {
+        record Bound(OldStop next) {}
+        record Marked(@Nullable OldStatus status) {}
+        record Past(Set<OldStatus> history) {}
+
+        assertThat(putReads(Bound.class, new Bound(new OldStop("Hull")))).isTrue();
+        assertThat(putReads(Past.class, new Past(Set.of()))).isTrue();
+        assertThat(putReads(Marked.class, new Marked(null))).isTrue();
+        assertThat(putReads(Marked.class, new Marked(OldStatus.LOADED))).isFalse();
+        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.EMPTY))).isTrue();
+        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.LOADED))).isFalse();
+    }
+
+    @Test
+    void anUnknownConstantSurvivesAConstructorThatGivesADefault() {
+        ObjectMapper<Defaulting> mapper = ObjectMapper.of(Defaulting.class);
+        Defaulting box = Objects.requireNonNull(mapper.get(share, KEY));
+
+        assertThat(ObjectMapper.of(NewBox.class).decode(mapper.encode(box))).isEqualTo(STORED);
+        mapper.put(share, KEY, new Defaulting(2, box.status()));
+        assertThat(stored().status()).isEqualTo(NewStatus.QUARANTINED);
+        mapper.put(share, KEY, new Defaulting(2, OldStatus.LOADED));
+        assertThat(stored().status()).isEqualTo(NewStatus.LOADED);
+    }
+
+    @Test
+    void aNumberThatWasWidenedIsReadWhereItFits() {
+        byte[] five = ObjectMapper.of(BigDecimal.class).encode(new BigDecimal("5.00"));
+        byte[] half = ObjectMapper.of(BigDecimal.class).encode(new BigDecimal("0.5"));
+
+        assertThat(ObjectMapper.of(Integer.class).decode(five)).isEqualTo(5);
+        assertThat(ObjectMapper.of(Double.class).decode(half)).isEqualTo(0.5);
+        assertThatThrownBy(() -> ObjectMapper.of(Integer.class).decode(half)).isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void equalReadsShareTheirUnknownFieldsAndLetThemGoWithTheLastRecord() throws InterruptedException {
+        record Scanned(String port, byte[] scan) {}
+        byte[] object = ObjectMapper.of(Scanned.class).encode(new Scanned("Oslo", new byte[100_000]));
+        ObjectMapper<OldStop> older = ObjectMapper.of(OldStop.class);
+        List<OldStop> records = new ArrayList<>(List.of(older.decode(object), older.decode(object)));
+        var fields = new WeakReference<>(ReadRecords.hiddenFrom(records.get(0)));
+        assertThat(fields.refersTo(ReadRecords.hiddenFrom(records.get(1)))).isTrue();
+
+        records.clear();
+        for (int i = 0; i < 100 && !fields.refersTo(null); i++) {
+            System.gc();
+            Thread.sleep(10);
+            read();
+        }
+
+        assertThat(fields.refersTo(null)).isTrue();
+    }
+
+    private static <T> boolean putReads(Class<T> type, T value) {
+        ShareWriter blind = shareWith(ObjectMapper.of(type).encode(value));
+        ObjectMapper.of(type).put(blind, KEY, value);
+        return blind.hasRead(KEY);
+    }
+
     private static OldBox edited(@Nullable OldStatus status) {
         return new OldBox(
                 1,
                 status,
                 new OldStop("Bergen"),
-                List.of(new OldStop("Hull"), new OldStop("Kiel")),
+                List.of(new OldStop("Hull"), new OldStop("Kiel"), new OldStop("Riga")),
                 Set.of(OldStatus.EMPTY),
                 Map.of(OldStatus.LOADED, new OldStop("Hull")));
     }
@@ -167,7 +275,7 @@ class VersionsTest {
                 "Harborline",
                 status,
                 new NewStop("Bergen", 4),
-                List.of(new NewStop("Hull", 0), new NewStop("Kiel", 2)),
+                List.of(new NewStop("Hull", 0), new NewStop("Kiel", 2), new NewStop("Riga", 1)),
                 Set.of(NewStatus.EMPTY, NewStatus.QUARANTINED),
                 Map.of(NewStatus.LOADED, new NewStop("Hull", 1), NewStatus.QUARANTINED, new NewStop("Kiel", 2)));
     }
