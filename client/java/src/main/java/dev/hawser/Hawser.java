@@ -99,8 +99,8 @@ public interface Hawser extends AutoCloseable {
      * <p>The body runs on the calling thread, against one snapshot. After a conflict it <b>runs again</b> on a fresher
      * one, until the deadline, so it must have no effect outside the transaction. If it throws, nothing is written and
      * the exception reaches the caller. A body that writes nothing is still checked by the cluster, so it returns the
-     * latest committed state, which {@link #read} does not promise. One that throws is not checked, and may have seen a
-     * stale snapshot. A body must not start another transaction.
+     * latest committed state, which {@link #read} does not promise. So is one that throws: it runs again if what it
+     * read was stale, and the call is refused if that cannot be checked. A body must not start another transaction.
      *
      * @throws CommittedNotInViewException if it was applied, but this process's view did not show it by the deadline
      * @throws TransactionAbortedException if it was not applied, because a guard failed or it lost until the deadline
@@ -163,6 +163,8 @@ public interface Hawser extends AutoCloseable {
     /**
      * Finds out what became of a transaction of any process, also one that has died. If it has written nothing, this makes
      * sure that it never will. Blocks; at the deadline the answer is {@link Resolution.Unknown}.
+     *
+     * @throws UnavailableException if the thread is interrupted, so that a loop around this call ends
      */
     Resolution resolve(TransactionId id);
 

@@ -15,8 +15,7 @@ public interface SharedMap<K, V> extends SharedCollection {
     V get(ReadContext context, K key);
 
     /**
-     * Returns a value that must be there. For one that another process may only just have written, use {@link #get}: a
-     * transaction that throws is not run again on a fresher snapshot.
+     * Returns a value that must be there.
      *
      * @throws java.util.NoSuchElementException if there is none
      */
@@ -35,9 +34,9 @@ public interface SharedMap<K, V> extends SharedCollection {
      * </ul>
      *
      * The same holds for each record inside the value. If the transaction has read the key, only the fields that differ are
-     * sent. Otherwise the write is blind, unless it has to keep a part of a nested value.
+     * sent. Otherwise the write is blind, unless a field could keep a part of what is stored, as a nested record that was built can.
      *
-     * @throws MappingException if this would merge the record into an object of an unrelated type
+     * @throws MappingException if this would merge the record into an object of an unrelated type, or might strip an element of a nested list or set
      */
     void put(Transaction tx, K key, V value);
 
@@ -51,7 +50,7 @@ public interface SharedMap<K, V> extends SharedCollection {
     void delete(Transaction tx, K key);
 
     /**
-     * Sets some fields of a record, blindly. If the object is absent or a guard does not hold when the leader orders the
+     * Sets some fields of a record, as {@link #put} would, and blindly where that is blind. If the object is absent or a guard does not hold when the leader orders the
      * commit, the transaction is aborted as {@link AbortReason#GUARD_FAILED}.
      *
      * @throws MappingException if the record has no such field, or a value is of the wrong type

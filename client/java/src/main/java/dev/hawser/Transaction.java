@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * snapshot, or reads an object that is in doubt, for which it then waits. A body must not catch {@link Error}.
  */
 public interface Transaction extends ReadContext {
-    /** Returns the id, which is the same in every run of the body. */
+    /** Returns the id under which this run would commit. One that the application gave is the same in every run. One that the library made is
+     * replaced if a pause or a wait of over a minute has aged it, and the outcome has the last. */
     TransactionId id();
 
     /** Returns which run of the body this is, counting from 1. */
@@ -29,7 +30,8 @@ public interface Transaction extends ReadContext {
 
     /**
      * Drops this run's writes, and runs the body again once something that it has read changes. If nothing does by the
-     * deadline, the transaction is aborted as {@link AbortReason#NOTHING_CHANGED}. This call never returns; its type
+     * deadline, the transaction is aborted as {@link AbortReason#NOTHING_CHANGED}, or refused as {@link RefusalReason#STALE_VIEW}
+     * if what it read could not be confirmed as current. This call never returns; its type
      * allows {@code return tx.awaitChange()}.
      */
     @SuppressWarnings("TypeParameterUnusedInFormals")

@@ -38,4 +38,19 @@ public record ClientSettings(
     public static long toMicros(Duration wait) {
         return Math.min(Micros.of(wait), LONGEST_WAIT_MICROS);
     }
+
+    ClientSettings withExecutor(Executor other) {
+        return new ClientSettings(
+                addresses,
+                deadline,
+                connectTimeout,
+                token,
+                tls,
+                trustedCertificates,
+                other,
+                learnsGateways,
+                takesShortcuts,
+                operator,
+                tuning);
+    }
 }

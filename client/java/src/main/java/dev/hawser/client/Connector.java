@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,12 @@ public final class Connector {
         try {
             var client = new HawserClient(
                     settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null, outcomeListeners);
-            client.closed().thenRun(() -> ClientLoops.release(loop));
+            Consumer<Throwable> onDeath = client::onLoopDied;
+            loop.addDeathListener(onDeath);
+            client.closed().thenRun(() -> {
+                loop.removeDeathListener(onDeath);
+                ClientLoops.release(loop);
+            });
             return client;
         } catch (RuntimeException tokenSupplierFailed) {
             ClientLoops.release(loop);

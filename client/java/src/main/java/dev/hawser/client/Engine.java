@@ -7,7 +7,9 @@ import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.threads.Completions;
+import dev.hawser.client.threads.GuardedLoop;
 import dev.hawser.client.threads.Inbox;
+import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.client.transaction.Bodies;
 import dev.hawser.client.transaction.Calls;
 import dev.hawser.client.transaction.TransactionIds;
@@ -45,7 +47,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
-    private final Loop loop;
+    private final GuardedLoop loop;
     private final Intake intake;
     private final Shortcuts shortcuts;
     private final Requests requests;
@@ -53,8 +55,10 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     private final Outages outages;
     private final Calls calls;
 
-    Engine(ClientSettings settings, Loop loop, Dialer dialer) {
-        this.loop = loop;
+    Engine(ClientSettings given, Loop sharedLoop, Dialer sharedDialer) {
+        loop = new GuardedLoop(sharedLoop, this::shutDown);
+        Dialer dialer = loop.guard(sharedDialer);
+        ClientSettings settings = given.withExecutor(loop.guard(given.executor()));
         connection = new Connection(settings, loop, dialer, this);
         inbox = new Inbox(loop, this::flush);
         completions = new Completions(loop, settings.executor());
@@ -87,6 +91,35 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         questions.close();
         completions.flush();
         connected.completeExceptionally(Problems.toException(why));
+        closed.complete(null);
+    }
+
+    /** Hears, on what was the loop's thread, that no task will run again. */
+    void onLoopDied(Throwable cause) {
+        loop.fail(cause);
+        loop.shutDownIfFailed();
+    }
+
+    /** Closes a client whose parts may each have been left half way, so it asks as little of them as it can. It may be repeated. */
+    private void shutDown(Throwable cause) {
+        var why = new Problem(
+                Problem.Code.UNAVAILABLE,
+                "The connection has closed itself, as its copies cannot be trusted after " + cause
+                        + ". Connect again.");
+        connection.markClosed(why);
+        watchers.endChanges();
+        inbox.closeAfterFailure();
+        bodies.endAll();
+        questions.close();
+        completions.flush();
+        connected.completeExceptionally(Problems.toException(why));
+        ListenerFailures.report(why.text(), cause);
+        try {
+            connection.close(why);
+            shortcuts.closeAll();
+        } catch (RuntimeException | Error alsoFailed) {
+            // The gateway ends a session that has fallen silent.
+        }
         closed.complete(null);
     }
 
@@ -148,6 +181,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.Pulse pulse) {
             ids.onLoggedTime(pulse.time());
             outages.onPulse(pulse);
+            calls.onPulse();
         } else if (message instanceof ToProcess.Opened opened) {
             intake.onOpened();
             requests.onReply(opened.request(), opened);
@@ -168,6 +202,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.Failed failed) {
             requests.onFailed(failed);
         }
+    }
+
+    @Override
+    public void onTick() {
+        watchers.retryRejected();
     }
 
     @Override
@@ -231,8 +270,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         calls.onView(view, trail != null);
         if (trail != null) {
             watchers.onView(view, trail);
-            openings.advance();
         }
+        openings.onView(trail != null);
     }
 
     @Override

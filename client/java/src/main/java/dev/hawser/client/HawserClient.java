@@ -75,6 +75,10 @@ public final class HawserClient implements Hawser {
         return engine.closed;
     }
 
+    void onLoopDied(Throwable cause) {
+        engine.onLoopDied(cause);
+    }
+
     String trouble() {
         return engine.connection.trouble().text();
     }
@@ -209,11 +213,7 @@ public final class HawserClient implements Hawser {
 
     @Override
     public Resolution resolve(TransactionId id) {
-        try {
-            return await(() -> engine.questions.resolve(id));
-        } catch (UnavailableException interrupted) {
-            return new Resolution.Unknown();
-        }
+        return await(() -> engine.questions.resolve(id));
     }
 
     @Override

@@ -12,13 +12,16 @@ import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.transaction.TransactionIds;
+import dev.hawser.client.values.Values;
 import dev.hawser.client.view.Openings;
 import dev.hawser.client.view.Views;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** The calls other than transactions that need the cluster. Any thread may make them. Their futures complete on the loop. */
 final class Questions {
@@ -39,7 +43,7 @@ final class Questions {
     private final Requests requests;
     private final Openings openings;
     private final Views views;
-    private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
+    private final Set<CompletableFuture<?>> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
 
     Questions(
             ClientSettings settings,
@@ -60,12 +64,32 @@ final class Questions {
 
     CompletableFuture<List<Share>> open(List<String> names, boolean create) {
         List<String> copied = List.copyOf(names);
-        return onLoop(result -> openings.open(copied, create, timeoutMicros, result));
+        return ifSendable(copied, () -> onLoop(result -> openings.open(copied, create, timeoutMicros, result)));
+    }
+
+    /** Fails here for names that would be changed on the wire, or for which a gateway would end every session that repeats them. */
+    private static <T> CompletableFuture<T> ifSendable(List<String> names, Supplier<CompletableFuture<T>> question) {
+        long bytes = 0;
+        try {
+            for (String name : names) {
+                bytes += Values.utf8(name).length;
+            }
+        } catch (IllegalArgumentException broken) {
+            return CompletableFuture.failedFuture(
+                    new HawserException("No share can have that name. " + broken.getMessage()));
+        }
+        if (names.size() > Attempt.MAX_ITEMS || bytes > Attempt.MAX_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new HawserException("One call may name %,d shares in %,d bytes, and this one names %,d in %,d."
+                            .formatted(Attempt.MAX_ITEMS, Attempt.MAX_BYTES, names.size(), bytes)));
+        }
+        return question.get();
     }
 
     CompletableFuture<List<String>> list(String prefix) {
-        Objects.requireNonNull(prefix);
-        return ask(number -> new ToGateway.ListShares(number, prefix), ToProcess.ShareNames.class)
+        return ifSendable(
+                        List.of(prefix),
+                        () -> ask(number -> new ToGateway.ListShares(number, prefix), ToProcess.ShareNames.class))
                 .thenApply(reply -> List.copyOf(reply.names()));
     }
 
@@ -88,13 +112,14 @@ final class Questions {
     }
 
     private CompletableFuture<ToProcess.Located> find(String name) {
-        Objects.requireNonNull(name);
-        return ask(
-                number -> new ToGateway.Locate(number, name),
-                ToProcess.Located.class,
-                problem -> problem.code() == Problem.Code.NO_SUCH_SHARE
-                        ? new NoSuchShareException(name)
-                        : Problems.toException(problem));
+        return ifSendable(
+                List.of(name),
+                () -> ask(
+                        number -> new ToGateway.Locate(number, name),
+                        ToProcess.Located.class,
+                        problem -> problem.code() == Problem.Code.NO_SUCH_SHARE
+                                ? new NoSuchShareException(name)
+                                : Problems.toException(problem)));
     }
 
     CompletableFuture<String> admin(String command, String arguments) {
@@ -160,17 +185,14 @@ final class Questions {
     @SuppressWarnings("CollectionUndefinedEquality") // Futures are told apart by identity.
     private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> start) {
         var result = new CompletableFuture<T>();
-        boolean taken = inbox.post(() -> {
-            if (unanswered.size() >= MAX_UNANSWERED) {
-                result.completeExceptionally(new UnavailableException(
-                        "This connection has too many unanswered calls. Wait for some to end."));
-                return;
-            }
-            unanswered.add(result);
-            result.whenComplete((value, failure) -> unanswered.remove(result));
-            start.accept(result);
-        });
-        if (!taken) {
+        if (unanswered.size() >= MAX_UNANSWERED) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("This connection has too many unanswered calls. Wait for some to end."));
+        }
+        // It is listed before the loop hears of it, so that it is failed also if the loop never does.
+        unanswered.add(result);
+        result.whenComplete((value, failure) -> unanswered.remove(result));
+        if (!inbox.post(() -> start.accept(result))) {
             failAsClosed(result);
         }
         return result;

@@ -28,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A client with the shares "yard" and "berth" open at time 100, and the words that tests tell their stories in. */
@@ -39,6 +40,7 @@ abstract class ClientStory {
     final ManualLoop loop = new ManualLoop();
     final ScriptedGateway gateway = new ScriptedGateway(loop);
     String token = "";
+    Executor executor = loop;
     HawserClient client;
     Share yard;
     Share berth;
@@ -65,7 +67,7 @@ abstract class ClientStory {
                 () -> token,
                 false,
                 null,
-                loop,
+                task -> executor.execute(task),
                 learnsGateways,
                 true,
                 false,

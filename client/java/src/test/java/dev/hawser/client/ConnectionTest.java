@@ -387,12 +387,25 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
-    void theWrongClusterEndsTheConnectionForGood() {
+    void oneAddressThatLeadsToAnotherClusterIsPassedOver() {
+        for (int i = 0; i < 3; i++) {
+            gateway.send(new ToProcess.Goodbye(problem(Problem.Code.WRONG_CLUSTER)));
+            loop.passMillis(5_000);
+
+            assertThat(client.state()).isEqualTo(ConnectionState.CONNECTED);
+        }
+    }
+
+    @Test
+    void theWrongClusterAtEveryAddressEndsTheConnectionForGood() {
+        gateway.answering = false;
+        gateway.send(new ToProcess.Goodbye(problem(Problem.Code.WRONG_CLUSTER)));
+        loop.passMillis(200);
         gateway.send(new ToProcess.Goodbye(problem(Problem.Code.WRONG_CLUSTER)));
         loop.passMillis(5_000);
 
         assertThat(client.state()).isEqualTo(ConnectionState.CLOSED);
-        assertThat(gateway.dialled).hasSize(1);
+        assertThat(gateway.dialled).containsExactlyInAnyOrder("a:1", "b:1");
         assertThatThrownBy(() -> done(rewriteSlot("!")).orThrow()).hasMessageContaining("as scripted");
     }
 

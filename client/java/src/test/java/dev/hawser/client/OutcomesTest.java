@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
+import dev.hawser.Share;
+import dev.hawser.ShareDeletedException;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
@@ -360,5 +362,53 @@ class OutcomesTest extends ClientStory {
 
         assertThat(done(call))
                 .isEqualTo(new Outcome.Committed<>(done(call).id(), 102, 2, Outcome.Visibility.IN_VIEW, "free"));
+    }
+
+    @Test
+    void theListOfGroupsCountsAmongWhatAGatewayDecodes() {
+        gateway.send(new ToProcess.Moved(YARD, 2));
+        var append = new Write.Append(Key.of("q"), Fields.NONE);
+        var call = client.runAsync(tx -> {
+            for (int i = 1; i < Attempt.MAX_ITEMS; i++) {
+                Raw.writer(tx, "yard").write(append);
+            }
+        });
+
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContaining("TOO_LARGE");
+    }
+
+    @Test
+    void aBodyThatOpensAndClosesAShareFindsItOpenInItsSecondRun() {
+        var call = client.runAsync(tx -> {
+            var opening = client.openAsync(List.of("gate"));
+            for (ToGateway.Open open : gateway.takeAll(ToGateway.Open.class)) {
+                gateway.send(new ToProcess.Opened(open.request(), List.of(3)), end(100 + tx.attempt()));
+            }
+            try (Share gate = done(opening).get(0)) {
+                if (tx.attempt() < 10) {
+                    write(tx, gate.name(), "a", "x");
+                }
+            }
+        });
+
+        commit(submitted(), 200);
+
+        assertThat(((Outcome.Committed<?>) done(call)).attempts()).isEqualTo(2);
+        assertThat(client.snapshot().holds("gate")).isFalse();
+    }
+
+    @Test
+    void aCallWhoseVerdictWasLostAndWhoseShareIsDeletedLearnsThatItWroteNothing() {
+        var call = rewriteSlot("!");
+        Attempt attempt = submitted();
+        reconnect();
+        gateway.send(
+                new ToProcess.Deleted(List.of(YARD)),
+                new ToProcess.Refused(attempt.id(), 1, problem(Problem.Code.NO_SUCH_SHARE)));
+        int request = gateway.take(ToGateway.Resolve.class).request();
+
+        gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0));
+
+        assertThatThrownBy(() -> done(call)).hasCauseInstanceOf(ShareDeletedException.class);
     }
 }

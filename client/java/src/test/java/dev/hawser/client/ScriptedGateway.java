@@ -39,6 +39,10 @@ final class ScriptedGateway implements Dialer {
     /** Whether it says that it has nothing beyond the view, when it is asked for an excerpt. */
     boolean answersExcerptsEmpty;
 
+    /** What the client's next send throws. */
+    @Nullable
+    Error failsNextSend;
+
     long lastProbe;
     long roundTripMillis;
 
@@ -138,6 +142,11 @@ final class ScriptedGateway implements Dialer {
 
         @Override
         public void send(byte[] bytes) {
+            Error failure = failsNextSend;
+            if (failure != null) {
+                failsNextSend = null;
+                throw failure;
+            }
             if (!open || frozen.contains(address)) {
                 return;
             }

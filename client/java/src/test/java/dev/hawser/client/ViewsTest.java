@@ -8,6 +8,7 @@ import dev.hawser.NoSuchShareException;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.UnavailableException;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Section;
@@ -271,5 +272,17 @@ class ViewsTest extends ClientStory {
         gateway.send(end(103));
 
         assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("empty");
+    }
+
+    @Test
+    void namesThatCannotBeSentAsTheyAreFailTheirCallAlone() {
+        List<String> tooMany = IntStream.rangeClosed(0, Attempt.MAX_ITEMS)
+                .mapToObj(i -> "s" + i)
+                .toList();
+
+        assertThatThrownBy(() -> done(client.openAsync(tooMany))).hasMessageContaining("One call may name");
+        assertThatThrownBy(() -> done(client.createAsync(List.of("n\uD83D")))).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> done(client.deleteAsync("n\uD83D"))).hasMessageContaining("surrogate");
+        assertThat(gateway.takeAll(ToGateway.Open.class)).isEmpty();
     }
 }

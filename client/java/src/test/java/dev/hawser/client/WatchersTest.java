@@ -12,10 +12,14 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -187,6 +191,45 @@ class WatchersTest extends ClientStory {
         runWatcher();
 
         assertThat(told).hasSize(1);
+    }
+
+    @Test
+    void aShareThatWasClosedAndOpenedAgainIsGivenWhole() {
+        runWatcher();
+        yard.close();
+        gateway.send(end(101));
+        runWatcher();
+
+        client.openAsync(List.of("yard"));
+        gateway.send(
+                new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(YARD)),
+                section(YARD, Section.Kind.FRESH_COPY, put("slot", "full")),
+                end(102));
+        runWatcher();
+
+        assertThat(keys(told.get(told.size() - 1), "yard")).containsExactly("slot");
+    }
+
+    @Test
+    void aChangeThatTheExecutorRejectedIsOfferedAgainWithoutAnother() {
+        var isFull = new AtomicBoolean();
+        List<Long> times = new ArrayList<>();
+        client.watch(
+                task -> {
+                    if (isFull.get()) {
+                        throw new RejectedExecutionException();
+                    }
+                    loop.execute(task);
+                },
+                (snapshot, changes) -> times.add(snapshot.time()));
+        loop.settle();
+        isFull.set(true);
+        gateway.send(entry(YARD, 101, foreign(1), put("a", "x")), end(101));
+
+        isFull.set(false);
+        loop.passMillis(300);
+
+        assertThat(times).containsExactly(100L, 101L);
     }
 
     private void runWatcher() {

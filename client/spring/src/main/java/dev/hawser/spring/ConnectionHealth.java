@@ -8,8 +8,8 @@ import java.util.Map;
 
 /** How a connection is doing. It is found without asking the cluster, so a health check never waits. */
 record ConnectionHealth(ConnectionState state, long snapshotAgeMillis, List<String> unavailableShares) {
-    /** A view that moves on has news several times in so long. */
-    private static final long FRESH_MILLIS = 2_000;
+    /** This is well beyond the stall that comes before a lost group's shares are set aside, which strikes all instances at once. */
+    private static final long FRESH_MILLIS = 10_000;
 
     static ConnectionHealth of(Hawser hawser) {
         Snapshot snapshot = hawser.snapshot();
@@ -21,8 +21,8 @@ record ConnectionHealth(ConnectionState state, long snapshotAgeMillis, List<Stri
      * taking them out of service for it would spread the outage to all shares.
      */
     boolean isUp() {
-        return state == ConnectionState.CONNECTED
-                || (state == ConnectionState.DEGRADED && snapshotAgeMillis < FRESH_MILLIS);
+        return (state == ConnectionState.CONNECTED || state == ConnectionState.DEGRADED)
+                && snapshotAgeMillis < FRESH_MILLIS;
     }
 
     Map<String, Object> details() {

@@ -17,9 +17,17 @@ class ConnectionHealthTest {
 
     @Test
     void itIsDownWhileItsViewStandsStillOrNoGatewayAnswers() {
-        assertThat(new ConnectionHealth(ConnectionState.DEGRADED, 2_500, List.of()).isUp())
+        assertThat(new ConnectionHealth(ConnectionState.CONNECTED, 10_500, List.of()).isUp())
+                .isFalse();
+        assertThat(new ConnectionHealth(ConnectionState.DEGRADED, 10_500, List.of()).isUp())
                 .isFalse();
         assertThat(new ConnectionHealth(ConnectionState.DISCONNECTED, 300, List.of()).isUp())
                 .isFalse();
+    }
+
+    @Test
+    void itStaysUpInTheStallBeforeALostShareIsSetAside() {
+        assertThat(new ConnectionHealth(ConnectionState.DEGRADED, 2_500, List.of()).isUp())
+                .isTrue();
     }
 }

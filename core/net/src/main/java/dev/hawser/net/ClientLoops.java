@@ -20,6 +20,7 @@ public final class ClientLoops {
 
     /** Returns the least used loop, which must be given back with {@link #release} and never closed. */
     public static synchronized NettyLoop acquire() {
+        USERS.keySet().removeIf(NettyLoop::hasDied);
         NettyLoop loop = USERS.size() < MAX_LOOPS
                 ? new NettyLoop("hawser-client-" + started++, failure -> LOG.error("A client task failed", failure))
                 : Collections.min(USERS.entrySet(), Map.Entry.comparingByValue())

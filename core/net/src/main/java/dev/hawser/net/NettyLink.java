@@ -168,6 +168,12 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        breakOff(Failures.describe(failure));
+        String reason = "an error";
+        try {
+            reason = Failures.describe(failure);
+        } finally {
+            // A message may have been lost, so no later one may be read, even if there is no memory to say why.
+            breakOff(reason);
+        }
     }
 }

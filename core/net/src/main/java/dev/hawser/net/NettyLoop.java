@@ -10,11 +10,14 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class NettyLoop implements Loop, AutoCloseable {
     private static final long ORIGIN_NANOS = System.nanoTime();
     private static final long CLOSE_WAIT_SECONDS = 10;
+    private static final long WAIT_FOR_MEMORY_NANOS = 20_000_000;
 
     private final SingleThreadEventLoop eventLoop;
     private final Consumer<Throwable> onFailure;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final Queue<Consumer<Throwable>> deathListeners = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
+    private volatile boolean died;
 
     /**
      * Makes a loop, whose daemon thread starts with the first task.
@@ -65,6 +71,36 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Reports what protocol code threw from within a channel's handler, where Netty would swallow it. */
     public void fail(Throwable failure) {
         onFailure.accept(failure);
+    }
+
+    /** Has the listener told if the thread ends though the loop was not closed, as it may when the heap is full. */
+    public void addDeathListener(Consumer<Throwable> listener) {
+        deathListeners.add(listener);
+        if (died) {
+            tellOfDeath();
+        }
+    }
+
+    public void removeDeathListener(Consumer<Throwable> listener) {
+        deathListeners.remove(listener);
+    }
+
+    boolean hasDied() {
+        return died;
+    }
+
+    private synchronized void tellOfDeath() {
+        while (!deathListeners.isEmpty()) {
+            try {
+                Consumer<Throwable> listener = deathListeners.peek();
+                if (listener != null) {
+                    listener.accept(new IllegalStateException("its thread has died, most likely of a full heap"));
+                    deathListeners.remove(listener);
+                }
+            } catch (OutOfMemoryError stillFull) {
+                LockSupport.parkNanos(WAIT_FOR_MEMORY_NANOS);
+            }
+        }
     }
 
     @Override
@@ -130,6 +166,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
             super(body, name);
             this.loop = loop;
             setDaemon(true);
+        }
+
+        @Override
+        public void run() {
+            try {
+                super.run();
+            } finally {
+                if (!loop.closed) {
+                    loop.died = true;
+                    loop.tellOfDeath();
+                }
+            }
         }
     }
 }

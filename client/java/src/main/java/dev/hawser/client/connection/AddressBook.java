@@ -3,7 +3,9 @@ package dev.hawser.client.connection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +21,7 @@ final class AddressBook {
     private final ConnectionTuning tuning;
     private final RandomGenerator random;
     private final List<String> given;
+    private final Set<String> leadingElsewhere = new HashSet<>();
     private List<String> learned = List.of();
     private int nextGiven;
     private int triedInPass;
@@ -122,7 +125,14 @@ final class AddressBook {
         refusals = -size();
     }
 
+    /** Notes that a given address leads to another cluster, and tells whether all have done so since the last welcome. */
+    boolean allLeadElsewhereWith(String address) {
+        leadingElsewhere.add(address);
+        return leadingElsewhere.containsAll(given);
+    }
+
     void onWelcomed() {
+        leadingElsewhere.clear();
         refusals = 0;
     }
 

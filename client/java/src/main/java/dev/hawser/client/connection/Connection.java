@@ -91,6 +91,16 @@ public final class Connection {
         return isAnswering() || (state() == ConnectionState.DISCONNECTED && !isUp() && health.hasJustWoken());
     }
 
+    /** Tells whether the process has just been paused, so that what it knows of the cluster is old. */
+    public boolean hasJustWoken() {
+        return health.hasJustWoken();
+    }
+
+    /** Tells whether a gateway has answered a probe that was sent within so long. An answer to an older one may have waited in a socket. */
+    public boolean hasHeardWithin(long micros) {
+        return probes.wasAnsweredWithin(micros, Moment.now(loop));
+    }
+
     /** Tells whether a gateway has sent the process away since its last welcome. Mere silence may be the process's own network. */
     public boolean wasSentAway() {
         return addresses().hasBeenRefused();
@@ -173,7 +183,7 @@ public final class Connection {
 
     /** Sends at the end of this pass of the loop, or drops the message if there is no session. */
     public void send(byte[] message) {
-        if (session != null && session.isWelcomed()) {
+        if (session != null && session.isWelcomed() && state() != ConnectionState.CLOSED) {
             session.send(message);
         }
     }
@@ -182,6 +192,12 @@ public final class Connection {
         if (session != null) {
             session.flush();
         }
+    }
+
+    /** Does the part of closing that the application sees. Nothing is sent after it. */
+    public void markClosed(Problem why) {
+        failures.onClosed(why);
+        health.close();
     }
 
     public void close(Problem why) {
@@ -267,6 +283,7 @@ public final class Connection {
             chooser.tick();
         }
         health.review();
+        listener.onTick();
     }
 
     private void tend(Session current) {
@@ -351,7 +368,10 @@ public final class Connection {
         addresses().onRefused();
         abandon(from, told);
         // An address that was only learned may since have gone to some other cluster, which says nothing about ours.
-        if (addresses().isGiven(from.address()) || problem.code() == Problem.Code.LOST_HISTORY) {
+        // Nor does a given one, while another may still lead to ours.
+        boolean counts = addresses().isGiven(from.address())
+                && (problem.code() != Problem.Code.WRONG_CLUSTER || addresses().allLeadElsewhereWith(from.address()));
+        if (counts || problem.code() == Problem.Code.LOST_HISTORY) {
             listener.onRejected(told);
         }
     }
@@ -453,6 +473,9 @@ public final class Connection {
         void onMessage(ToProcess message);
 
         void onDrained();
+
+        /** Comes a few times a second, with or without a session. */
+        void onTick();
 
         void onSessionLost();
 

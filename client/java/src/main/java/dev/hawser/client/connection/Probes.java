@@ -13,10 +13,18 @@ public final class Probes {
     private final long[] roundTripsMicros = new long[3];
     private long answered;
 
+    /** When the latest probe that has been answered was sent, or else the first. */
+    private @Nullable Moment heardAsOf;
+
     /** Numbers a probe that is about to be sent. Numbers keep rising from one link to the next. */
     long next(Moment now) {
         sentAt[(int) (++latest % REMEMBERED)] = now;
+        heardAsOf = heardAsOf == null ? now : heardAsOf;
         return latest;
+    }
+
+    boolean wasAnsweredWithin(long micros, Moment now) {
+        return heardAsOf == null || heardAsOf.microsUntil(now) <= micros;
     }
 
     long latest() {
@@ -26,6 +34,7 @@ public final class Probes {
     void onAnswered(long number, long nowMicros) {
         Moment sent = sentAt(number);
         if (sent != null) {
+            heardAsOf = sent;
             roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = nowMicros - sent.monotonicMicros();
         }
     }

@@ -81,7 +81,8 @@ public final class Requests {
         }
     }
 
-    private static boolean isPassing(Problem problem) {
+    /** Tells whether the same request may succeed later. */
+    public static boolean isPassing(Problem problem) {
         return switch (problem.code()) {
             case OVERLOADED, UNAVAILABLE, TRY_ELSEWHERE -> true;
             default -> false;

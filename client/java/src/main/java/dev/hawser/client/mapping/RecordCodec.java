@@ -72,8 +72,9 @@ final class RecordCodec implements FieldsCodec {
         Slice kept = Slice.of(stored == null ? Fields.NONE : stored);
         Slice fields = edited != null && !ReadRecords.wasRead(record) ? edited : kept;
         if (isStandIn && shape.isSingleton() && fields.length() == 0) {
-            throw new MappingException("This " + shape.type().getName() + " stands for a value that this version does not "
-                    + "know, and a plain object cannot carry that. Declare it as a data object, or use moveTo.");
+            throw new MappingException(
+                    "This " + shape.type().getName() + " stands for a value that this version does not "
+                            + "know, and a plain object cannot carry that. Declare it as a data object, or use moveTo.");
         }
         FieldCursor cursor = new FieldCursor(fields);
         for (Component component : components) {

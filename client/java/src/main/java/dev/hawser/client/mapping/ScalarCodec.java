@@ -142,7 +142,8 @@ record ScalarCodec(
                 return Values.ofLong(number);
             };
             Function<Slice, T> decoder = value -> {
-                long number = Tag.DECIMAL.marks(value) ? Values.toDecimal(value).longValueExact() : Values.toLong(value);
+                long number =
+                        Tag.DECIMAL.marks(value) ? Values.toDecimal(value).longValueExact() : Values.toLong(value);
                 if (number < min || number > max) {
                     throw new MalformedException(number + " is no " + type.getSimpleName());
                 }

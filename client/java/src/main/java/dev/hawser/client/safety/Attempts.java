@@ -93,6 +93,11 @@ public final class Attempts {
         return state == State.OPEN && writes && copiesNotRefused > 0;
     }
 
+    /** Tells whether an attempt that writes has committed. */
+    public boolean hasWritten() {
+        return state == State.COMMITTED && writes;
+    }
+
     /** Ends the transaction, and checks what its caller is told: an outcome, or with null, that its body threw. */
     public void onReported(@Nullable Outcome<?> outcome) {
         boolean saysCommitted = outcome instanceof Outcome.Committed;
@@ -100,7 +105,8 @@ public final class Attempts {
             // A run that touches nothing commits without an attempt.
             case NONE_OPEN -> !(outcome instanceof Outcome.Unknown);
             case OPEN -> !saysCommitted && (outcome instanceof Outcome.Unknown) == isOutcomeUnknown();
-            case COMMITTED -> saysCommitted;
+            // A body that threw is believed once its reads have committed.
+            case COMMITTED -> saysCommitted || (outcome == null && !writes);
             case REPORTED -> false;
         };
         invariant(isTrue, "a caller is told what an attempt that is %s does not show", state);

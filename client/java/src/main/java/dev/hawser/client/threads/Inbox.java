@@ -17,6 +17,7 @@ public final class Inbox {
     private final Runnable afterTasks;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainPosted = new AtomicBoolean();
+    private final Runnable drain = this::drain;
     private volatile boolean closed;
 
     public Inbox(Loop loop, Runnable afterTasks) {
@@ -42,9 +43,20 @@ public final class Inbox {
         }
     }
 
+    /** Does the same for a client that has failed, in which any task may fail too. */
+    public void closeAfterFailure() {
+        while (!closed || !tasks.isEmpty()) {
+            try {
+                close();
+            } catch (RuntimeException | AssertionError alsoFailed) {
+                // Whoever waits for that task is told of the first failure.
+            }
+        }
+    }
+
     private void postDrain() {
         if (!drainPosted.get() && drainPosted.compareAndSet(false, true)) {
-            loop.execute(this::drain);
+            loop.execute(drain);
         }
     }
 

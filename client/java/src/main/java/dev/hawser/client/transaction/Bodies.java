@@ -3,6 +3,7 @@ package dev.hawser.client.transaction;
 import dev.hawser.LongRunning;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
+import dev.hawser.Share;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
@@ -13,9 +14,15 @@ import dev.hawser.client.view.Views;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +33,9 @@ public final class Bodies {
     /** Only for reporting misuse. A transaction is always passed, never found here. */
     private static final ThreadLocal<boolean[]> INSIDE_BODY = ThreadLocal.withInitial(() -> new boolean[1]);
 
+    /** Further calls wait in the {@link Admission}'s queue, which keeps their deadlines and foresees an overload. */
+    private static final int MAX_AWAITING_FIRST_THREAD = 256;
+
     private final ClientSettings settings;
     private final Loop loop;
     private final Inbox inbox;
@@ -34,6 +44,12 @@ public final class Bodies {
     private final TransactionIds ids;
     private final Calls calls;
     private final Admission admission;
+
+    /** The calls whose callers have not been told, wherever they are. */
+    private final Set<Runner> inProgress = ConcurrentHashMap.newKeySet();
+
+    /** How many calls wait for the executor, and are not yet known to the loop. */
+    private final AtomicInteger awaitingFirstThread = new AtomicInteger();
 
     public Bodies(
             ClientSettings settings,
@@ -71,6 +87,13 @@ public final class Bodies {
         return caller.result;
     }
 
+    /** Tells every caller what is known of its call, without the help of a client that has failed. Called on the loop. */
+    public void endAll() {
+        for (Runner runner : inProgress) {
+            runner.end(runner.call.endingAfterFailure());
+        }
+    }
+
     /** What both kinds of caller do on the body's thread. */
     private abstract class Runner implements Caller {
         final Call call;
@@ -78,6 +101,9 @@ public final class Bodies {
         private volatile int runs;
         private boolean knownToLoop;
         private long inBodyMicros;
+
+        /** The shares that the body has opened itself. It may close them as it is unwound, and would then never find them in its snapshot. */
+        private final Queue<Share> keptOpen = new ConcurrentLinkedQueue<>();
 
         /** What a long transaction runs first, until it has. */
         private @Nullable Consumer<Transaction> outline;
@@ -124,6 +150,7 @@ public final class Bodies {
 
         /** Counts the call in, and tells whether it may start now. */
         final boolean admit() {
+            inProgress.add(this);
             if (!admission.countIn()) {
                 endHere(call.diagnosis.refused(RefusalReason.OVERLOADED, Admission.TOO_MANY_CALLS));
             } else if (admission.defersBodies() && admission.refuses(call.timing.allowedMicros)) {
@@ -143,7 +170,23 @@ public final class Bodies {
         }
 
         final void countOut() {
-            admission.countOut();
+            if (inProgress.remove(this)) {
+                admission.countOut();
+            }
+            closeKeptShares();
+        }
+
+        private void keepOpen(String share) {
+            keptOpen.addAll(Objects.requireNonNullElse(views.handOut(List.of(share)), List.of()));
+            if (!inProgress.contains(this)) {
+                closeKeptShares();
+            }
+        }
+
+        private void closeKeptShares() {
+            for (Share share = keptOpen.poll(); share != null; share = keptOpen.poll()) {
+                share.close();
+            }
         }
 
         final void runAndHandOver() {
@@ -172,28 +215,30 @@ public final class Bodies {
                 if (outline == null) {
                     runs = number;
                 }
-                var draft = new Draft(call.publicId, number, views);
+                var draft = new Draft(call.publicId, number, views, this::keepOpen);
+                Object value = null;
+                Throwable thrown = null;
                 try {
-                    Object value = applyBody(draft);
-                    if (draft.stop() == null && draft.useByAnotherThread() == null) {
-                        return seal(draft, value);
-                    }
-                } catch (Submission.Unsendable unsendable) {
-                    return new Run.Settled(call.diagnosis.refused(unsendable.reason, unsendable.advice));
-                } catch (Throwable thrown) {
-                    if (draft.stop() == null && draft.useByAnotherThread() == null) {
-                        return new Run.Settled(Ending.threw(thrown));
-                    }
+                    value = applyBody(draft);
+                } catch (Throwable failure) {
+                    thrown = failure;
+                }
+                if (draft.stop() == null && draft.useByAnotherThread() == null) {
+                    return seal(draft, value, thrown);
                 }
                 IllegalStateException misuse = draft.useByAnotherThread();
                 if (misuse != null) {
                     return new Run.Settled(Ending.threw(new IllegalStateException(misuse.getMessage(), misuse)));
                 }
                 if (draft.stop() == Draft.Stop.SHARE_UNAVAILABLE) {
-                    return new Run.Settled(call.diagnosis.refusedForLackOf(draft.unavailableShare()));
+                    return new Run.Lacks(draft.unavailableShare());
                 }
                 if (draft.stop() != Draft.Stop.NEWER_SHARE) {
                     return new Run.Stopped(draft);
+                }
+                if (call.timing.hasAtMostMargins(0)) {
+                    return new Run.Settled(call.diagnosis.refused(
+                            RefusalReason.TOO_LATE, "Its body kept using shares that were opened after its snapshot."));
                 }
             }
         }
@@ -217,15 +262,29 @@ public final class Bodies {
             }
         }
 
-        private Run seal(Draft draft, @Nullable Object value) {
-            var submission = new Submission(draft, call.id, attempt, rank, ids.heardThrough(call.id));
-            if (outline != null) {
+        /** What a body throws may be its judgement of a stale copy, so its reads are sent in its place. */
+        private Run seal(Draft draft, @Nullable Object value, @Nullable Throwable thrown) {
+            if (thrown instanceof VirtualMachineError) {
+                return new Run.Settled(Ending.threw(thrown));
+            }
+            Submission submission;
+            try {
+                submission = new Submission(draft, thrown != null, call.id, attempt, rank, ids.heardThrough(call.id));
+            } catch (Submission.Unsendable unsendable) {
+                return new Run.Settled(call.diagnosis.refused(unsendable.reason, unsendable.advice));
+            } catch (RuntimeException | Error failure) {
+                return new Run.Settled(Ending.threw(failure));
+            }
+            if (thrown != null && submission.touchesNothing()) {
+                return new Run.Settled(Ending.threw(thrown));
+            }
+            if (outline != null && thrown == null) {
                 outline = null;
                 return new Run.Outlined(submission);
             }
             // Looked at here, so that a busy loop need not.
             draft.overwrittenIn(views.latest());
-            return new Run.Ready(draft, submission, value);
+            return new Run.Ready(draft, submission, value, thrown);
         }
     }
 
@@ -279,13 +338,15 @@ public final class Bodies {
         @Override
         public void end(Ending result) {
             endHere(result);
-            LockSupport.unpark(thread);
         }
 
         @Override
         void endHere(Ending result) {
             countOut();
-            ending = result;
+            ending = ending == null ? result : ending;
+            if (!thread.equals(Thread.currentThread())) {
+                LockSupport.unpark(thread);
+            }
         }
     }
 
@@ -300,19 +361,42 @@ public final class Bodies {
             if (!admit()) {
                 return;
             }
-            if (mustWait()) {
+            if (mustWait() || awaitingFirstThread.get() >= MAX_AWAITING_FIRST_THREAD) {
                 handOver(new Run.Deferred());
-            } else {
-                execute();
+                return;
+            }
+            awaitingFirstThread.incrementAndGet();
+            boolean taken = execute(() -> {
+                awaitingFirstThread.decrementAndGet();
+                runUnlessTooLate();
+            });
+            if (!taken) {
+                awaitingFirstThread.decrementAndGet();
             }
         }
 
         private void execute() {
+            execute(this::runUnlessTooLate);
+        }
+
+        private boolean execute(Runnable task) {
             try {
-                settings.executor().execute(this::runAndHandOver);
+                settings.executor().execute(task);
+                return true;
             } catch (RejectedExecutionException rejected) {
                 handOver(new Run.Settled(call.diagnosis.refused(
                         RefusalReason.OVERLOADED, "The connection's executor is full, or has been shut down.")));
+                return false;
+            }
+        }
+
+        /** Bodies whose calls are dead would take all the threads from those that can still commit. */
+        private void runUnlessTooLate() {
+            if (call.timing.hasAtMostMargins(0)) {
+                handOver(new Run.Settled(call.diagnosis.refused(
+                        RefusalReason.TOO_LATE, "Its deadline passed while it waited for the connection's executor.")));
+            } else {
+                runAndHandOver();
             }
         }
 

@@ -13,19 +13,24 @@ import dev.hawser.client.view.View;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code transact}, from the first run of its body to its outcome. It decides what comes after each run and each
- * answer: to be sent, to wait for something, to run again, or to end. Only its final fields may be used off the loop.
+ * answer: to be sent, to wait for something, to run again, or to end. Only its id and its final fields may be used off the loop.
  */
 final class Call {
-    final TxId id;
-    final TransactionId publicId;
+    /** One that the library made is replaced if it grows stale, but never while an attempt is open or a run is under way. */
+    volatile TxId id;
+
+    volatile TransactionId publicId;
+
     final TransactionOptions options;
     final Timing timing;
     final Diagnosis diagnosis;
+    final WaitCheck waitCheck;
 
     private final Calls calls;
     private final Caller caller;
@@ -38,7 +43,12 @@ final class Call {
     private Stage stage = Stage.RUNNING;
     private Load load = Load.NONE;
     private boolean wasLetIn;
-    private boolean callerIsTold;
+
+    /** What the caller has been told, once it has. */
+    private @Nullable Ending told;
+
+    /** The share that it waits for, while it is {@link Stage#AWAITING_SHARE}. */
+    private String lackedShare = "";
 
     /** The last run's draft, kept only while its reads may have to be compared with a later view. */
     private @Nullable Draft draft;
@@ -51,6 +61,7 @@ final class Call {
         this.caller = caller;
         timing = new Timing(calls, allowedMicros);
         diagnosis = new Diagnosis(calls, this);
+        waitCheck = new WaitCheck(calls);
         delivery = new Delivery(calls, this, attempts);
         lines = calls.lines.new Member(this);
         retries = new LocalRetries(calls.tuning);
@@ -80,12 +91,14 @@ final class Call {
         if (run instanceof Run.Ready ready) {
             onReady(ready);
         } else if (run instanceof Run.Outlined outlined) {
-            delivery.retain(outlined.submission(), null);
+            delivery.retain(outlined.submission(), null, null);
             if (!endIfUnreachable()) {
                 onLoss(outlined.submission().someKeyRead(), true);
             }
         } else if (run instanceof Run.Stopped stopped) {
             onStopped(stopped.draft());
+        } else if (run instanceof Run.Lacks lacks) {
+            onLackOf(lacks.share());
         } else if (run instanceof Run.Settled settled) {
             end(settled.ending());
         } else if (run instanceof Run.Foreign) {
@@ -102,7 +115,7 @@ final class Call {
 
     private void onReady(Run.Ready ready) {
         draft = ready.draft();
-        boolean fits = delivery.retain(ready.submission(), ready.value());
+        boolean fits = delivery.retain(ready.submission(), ready.value(), ready.thrown());
         if (ready.submission().touchesNothing() && !calls.isClosed()) {
             delivery.onDurable(ready.draft().snapshotTime());
             end(delivery.committed(Visibility.IN_VIEW));
@@ -123,7 +136,27 @@ final class Call {
             turn.dropPlace();
             draft = stopped;
             onView(calls.views.latest(), true);
+            if (stage == Stage.AWAITING_CHANGE) {
+                waitCheck.onWait(stopped, timing.deadlineMicros - calls.loop.nowMicros());
+            }
         }
+    }
+
+    private void onLackOf(String share) {
+        if (calls.isClosed() || !calls.connection.hasJustWoken()) {
+            end(diagnosis.refusedForLackOf(share));
+        } else {
+            lackedShare = share;
+            awaitNews(Stage.AWAITING_SHARE);
+        }
+    }
+
+    /** Lets go of all that others could be waiting for, until a view ends the wait. The latest may already do so. */
+    private void awaitNews(Stage wait) {
+        enter(wait);
+        lines.leave();
+        turn.end();
+        onView(calls.views.latest(), true);
     }
 
     /** Takes the room that has come free for it. */
@@ -144,6 +177,8 @@ final class Call {
         }
         if (timing.isTooLateToSend(stage == Stage.RUNNING && !wasLetIn)) {
             giveUp();
+        } else if (options.id() == null && !turn.isHeld() && calls.ids.wasStale(id, timing.lastBodyMicros())) {
+            runAgainWithNewId();
         } else if (run.lostOn() != null) {
             turn.onRunAbandoned();
             onLoss(run.lostOn(), true);
@@ -163,6 +198,16 @@ final class Call {
                 enter(Stage.QUEUED);
             }
         }
+    }
+
+    /** A pause or a long wait has aged the id. The cluster would refuse it, or forget its outcome too soon. The body may have stored it. */
+    private void runAgainWithNewId() {
+        turn.end();
+        TxId former = id;
+        id = calls.ids.mint();
+        publicId = TransactionIds.toPublic(id);
+        calls.onNewId(this, former);
+        runAgain();
     }
 
     private boolean restartIfShareClosed(Draft run) {
@@ -209,6 +254,11 @@ final class Call {
         if (!attempts.onCommitted(verdict.attempt())) {
             return;
         }
+        Throwable thrown = delivery.thrown();
+        if (thrown != null) {
+            end(Ending.threw(thrown));
+            return;
+        }
         enter(Stage.COMMITTED);
         delivery.onDurable(verdict.time());
         if (!endIfInView(calls.views.latest())) {
@@ -239,7 +289,10 @@ final class Call {
         turn.offerRank(verdict.rank());
         Denial.Reason reason = verdict.denial().reason();
         ShareKey target = submission().keyOf(verdict.denial());
-        if (!reason.isWorthRetrying()) {
+        if (reason == Denial.Reason.SHARE_DELETED) {
+            diagnosis.onDeletion(target);
+            awaitNews(Stage.AWAITING_DELETION);
+        } else if (!reason.isWorthRetrying()) {
             end(diagnosis.denied(reason, submission(), target));
         } else if (reason == Denial.Reason.IN_DOUBT) {
             standAside(Stage.IN_DOUBT, AbortReason.IN_DOUBT, target);
@@ -260,8 +313,40 @@ final class Call {
         } else if (submission().deletedShare() == null) {
             delivery.resendSoon();
         } else {
-            giveUp();
+            delivery.resolve(resolved -> onResolved(resolved, refusal));
         }
+    }
+
+    /** All earlier attempts were denied, and resolving shuts the id, so the answer is a verdict on the one that is open. */
+    private void onResolved(ToProcess.Resolved answer, ToProcess.Refused refusal) {
+        switch (answer.resolution()) {
+            case COMMITTED -> onCommitted(new ToProcess.Committed(id, refusal.attempt(), answer.time()));
+            case NOTHING_WRITTEN -> {
+                if (attempts.onDenied(refusal.attempt())) {
+                    end(diagnosis.refused(refusal.problem(), submission()));
+                }
+            }
+            case EXPIRED -> giveUp();
+        }
+        calls.letQueuedCallsIn();
+    }
+
+    private boolean hasHeardOfDeletion() {
+        ShareKey target = diagnosis.contested();
+        return target != null
+                ? target.share.isClosed()
+                : submission().shares.stream().anyMatch(ShareHandle::isClosed);
+    }
+
+    /** If the notice has not come, the denial stands in for it. */
+    private void endAsDeleted() {
+        ShareKey target = diagnosis.contested();
+        Ending ending = diagnosis.denied(Denial.Reason.SHARE_DELETED, submission(), target);
+        calls.unwatchView(this);
+        if (target != null && !target.share.isClosed()) {
+            calls.views.onDeleted(List.of(target.share.id()));
+        }
+        end(ending);
     }
 
     /** A loser waits among the process's own calls if it has lost to one of them, or else at the leader. */
@@ -328,8 +413,16 @@ final class Call {
             askForTurn(null);
         } else if (stage == Stage.HELD_BACK && !calls.views.isHeldBack()) {
             runAgain();
-        } else if (stage == Stage.AWAITING_CHANGE && changed && draft != null && draft.isOutdatedIn(view)) {
+        } else if (stage == Stage.AWAITING_SHARE && !view.isUnavailable(lackedShare)) {
             runAgain();
+        } else if (stage == Stage.AWAITING_DELETION && hasHeardOfDeletion()) {
+            endAsDeleted();
+        } else if (stage == Stage.AWAITING_CHANGE && draft != null) {
+            if (changed && draft.isOutdatedIn(view)) {
+                runAgain();
+            } else {
+                waitCheck.onUnchangedIn(view, draft);
+            }
         }
     }
 
@@ -385,7 +478,12 @@ final class Call {
                     giveUp();
                 }
             }
-            case AWAITING_CHANGE, DONE -> {}
+            case AWAITING_SHARE -> {
+                if (!calls.connection.hasJustWoken()) {
+                    giveUp();
+                }
+            }
+            case AWAITING_CHANGE, AWAITING_DELETION, DONE -> {}
         }
     }
 
@@ -442,13 +540,28 @@ final class Call {
         } else if (attempts.isOutcomeUnknown()) {
             calls.ids.onUnknown(id, calls.loop.random());
             end(Ending.of(new Outcome.Unknown<>(publicId)));
+        } else if (stage == Stage.AWAITING_DELETION) {
+            endAsDeleted();
         } else if (calls.isClosed() && !isDone()) {
             end(diagnosis.unreachable());
+        } else if (stage == Stage.AWAITING_SHARE) {
+            end(diagnosis.refusedForLackOf(lackedShare));
         } else if (stage == Stage.ADOPTING) {
             end(diagnosis.refused(RefusalReason.UNAVAILABLE, delivery.whyNotAdopted()));
         } else if (!isDone()) {
             end(diagnosis.outOfTime(stage));
         }
+    }
+
+    /** Returns all that is known of the call, and changes nothing. It rests only on the {@link Attempts}, which a failure cannot tear. */
+    Ending endingAfterFailure() {
+        if (told != null) {
+            return told;
+        } else if (attempts.hasWritten() && delivery.commitTime() != 0) {
+            return delivery.committed(Visibility.OVERDUE);
+        }
+        boolean mayHaveWritten = attempts.hasWritten() || attempts.isOutcomeUnknown();
+        return mayHaveWritten ? Ending.of(new Outcome.Unknown<>(publicId)) : diagnosis.unreachable();
     }
 
     private void end(Ending ending) {
@@ -457,14 +570,15 @@ final class Call {
         turn.onCallEnded(ending.outcome());
         lines.leave();
         turn.end();
+        waitCheck.end();
         delivery.release();
         tellCaller(ending);
     }
 
     private void tellCaller(Ending ending) {
-        if (!callerIsTold) {
+        if (told == null) {
             attempts.onReported(ending.outcome());
-            callerIsTold = true;
+            told = ending;
             caller.end(ending);
         }
     }

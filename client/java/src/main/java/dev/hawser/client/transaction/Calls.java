@@ -14,6 +14,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,9 @@ public final class Calls {
     final Admission admission;
     final Lines lines;
     final KeptPlaces places = new KeptPlaces();
+
+    /** By the ids under which they have sent their reads. */
+    final Map<TxId, WaitCheck> waitChecks = new HashMap<>();
 
     /** In order of arrival, and so of earliest time. */
     private final Map<TxId, Begun> byId = new LinkedHashMap<>();
@@ -98,6 +102,10 @@ public final class Calls {
 
     public void onCommitted(ToProcess.Committed committed) {
         ids.onLoggedTime(committed.time());
+        WaitCheck check = waitChecks.isEmpty() ? null : waitChecks.get(committed.id());
+        if (check != null) {
+            check.onReadsCommitted();
+        }
         tell(committed.id(), call -> call.onCommitted(committed));
     }
 
@@ -151,6 +159,10 @@ public final class Calls {
         letQueuedCallsIn();
     }
 
+    public void onPulse() {
+        letQueuedCallsIn();
+    }
+
     public void close() {
         sweeper.cancel();
         all().forEach(Call::giveUp);
@@ -162,6 +174,12 @@ public final class Calls {
 
     void remove(Call call) {
         byId.remove(call.id);
+    }
+
+    /** Hears that a call has taken a new id. All its attempts so far were denied, so it counts as begun now. */
+    void onNewId(Call call, TxId former) {
+        byId.remove(former);
+        byId.put(call.id, new Begun(call, views.latest().time()));
     }
 
     void awaitCommit(Call call, long time) {
@@ -208,8 +226,9 @@ public final class Calls {
         return connection.isUp() && !connection.isCongested();
     }
 
+    /** Whether an id is too old can only be told by a recent time of the cluster's. */
     boolean canSend() {
-        return views.areAllInSession() && canResend();
+        return views.areAllInSession() && canResend() && connection.hasHeardWithin(TransactionIds.FRESH_MICROS);
     }
 
     /** Returns a hot key that the attempt reads and writes, or null. Without a turn it would almost surely lose there. */

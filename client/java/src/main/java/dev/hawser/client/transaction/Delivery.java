@@ -23,8 +23,10 @@ final class Delivery {
     private final Call call;
     private final Attempts attempts;
     private Requests.@Nullable Request adoption;
+    private Requests.@Nullable Request resolution;
     private @Nullable Submission submission;
     private @Nullable Object value;
+    private @Nullable Throwable thrown;
     private long sentMicros;
     private long resendAtMicros;
     private long commitTime;
@@ -55,17 +57,39 @@ final class Delivery {
                 + Objects.requireNonNull(adoption).obstacle();
     }
 
+    /** Asks what has become of an attempt of which no gateway will take another copy. If that fails, the deadline ends the call. */
+    void resolve(Consumer<ToProcess.Resolved> onResolved) {
+        if (resolution == null) {
+            resolution = calls.requests.send(
+                    number -> new ToGateway.Resolve(number, call.id),
+                    ToProcess.Resolved.class,
+                    onResolved,
+                    problem -> {});
+        }
+    }
+
+    /** Returns what the last run threw, if its attempt only checks the reads behind that. */
+    @Nullable
+    Throwable thrown() {
+        return thrown;
+    }
+
     /** Keeps the result of a run in place of the last, and tells whether there is memory for it. */
-    boolean retain(Submission next, @Nullable Object nextValue) {
+    boolean retain(Submission next, @Nullable Object nextValue, @Nullable Throwable nextThrown) {
         release();
         submission = next;
         value = nextValue;
+        thrown = nextThrown;
         return calls.admission.retain(next.message.length);
     }
 
     void release() {
         if (adoption != null) {
             adoption.cancel();
+        }
+        if (resolution != null) {
+            resolution.cancel();
+            resolution = null;
         }
         if (submission != null) {
             calls.admission.retain(-submission.message.length);

@@ -73,6 +73,11 @@ final class Diagnosis {
         contested = target != null ? target : contested;
     }
 
+    /** Notes that the call was denied for a deleted share, which is the key's if there is one. */
+    void onDeletion(@Nullable ShareKey target) {
+        contested = target;
+    }
+
     void onLongWait(AbortReason reason, @Nullable ShareKey target) {
         firstLossMicros = Long.MAX_VALUE;
         obstacle = reason;
@@ -252,7 +257,9 @@ final class Diagnosis {
                     RefusalReason.SLOW_LINK,
                     "A round trip to the gateway takes %,d ms, and its deadline is %,d ms. Allow it more time."
                             .formatted(roundTripMicros / 1_000, allowedMicros / 1_000));
-        } else if (calls.isLongWithoutNews(Micros.of(view.age())) || calls.viewLacksAnOverdueCommit()) {
+        } else if (calls.isLongWithoutNews(Micros.of(view.age()))
+                || calls.viewLacksAnOverdueCommit()
+                || (obstacle == AbortReason.NOTHING_CHANGED && !call.waitCheck.isConfirmed())) {
             return staleView();
         }
         return obstacle != null

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a body: its snapshot, and its private work on each share that it touches. */
@@ -29,6 +30,7 @@ final class Draft implements RawTransaction {
     private final int run;
     private final View snapshot;
     private final Views views;
+    private final Consumer<String> onNewerShare;
     private final int closingsBefore;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
     private final Thread owner = Thread.currentThread();
@@ -46,7 +48,9 @@ final class Draft implements RawTransaction {
     /** Likewise recorded: the other thread's write is missing, so the rest must not commit. */
     private volatile @Nullable IllegalStateException useByAnotherThread;
 
-    Draft(TransactionId id, int run, Views views) {
+    /** Takes whom to tell of a share that is newer than the snapshot, before the body is unwound. */
+    Draft(TransactionId id, int run, Views views, Consumer<String> onNewerShare) {
+        this.onNewerShare = onNewerShare;
         this.id = id;
         this.run = run;
         this.closingsBefore = views.closings();
@@ -167,11 +171,20 @@ final class Draft implements RawTransaction {
                 || (!view.isWhole() && touches.keySet().stream().anyMatch(view::isUnavailable));
     }
 
+    /** Tells whether the view has a doubt on something that the run read. */
+    boolean isInDoubtIn(View view) {
+        return touches.values().stream().anyMatch(touch -> {
+            ShareCopy copy = view.find(touch.share.name());
+            return copy != null && touch.writer.firstDoubtfulRead(copy) != null;
+        });
+    }
+
     private Touch touch(String share) {
         ShareCopy copy = snapshot.find(share);
         if (copy == null || snapshot.handle(share).isClosed()) {
             View latest = views.latest();
             if (latest.holds(share)) {
+                onNewerShare.accept(share);
                 throw stop(Stop.NEWER_SHARE);
             }
             if (latest.isUnavailable(share)) {

@@ -4,15 +4,21 @@ import org.jspecify.annotations.Nullable;
 
 /** How one run of a body ended. */
 sealed interface Run {
-    /** It returned, and what it did can be sent. */
+    /** It returned, and what it did can be sent. Or it threw, which is believed only if its reads commit. */
     record Ready(
-            Draft draft, Submission submission, @Nullable Object value) implements Run {}
+            Draft draft,
+            Submission submission,
+            @Nullable Object value,
+            @Nullable Throwable thrown) implements Run {}
 
     /** The outline of a long transaction has run in the body's place. What it did is only claimed, and never sent. */
     record Outlined(Submission submission) implements Run {}
 
     /** It has to wait for something that it read: to change, or to come out of doubt. */
     record Stopped(Draft draft) implements Run {}
+
+    /** It needs a share that is unavailable. */
+    record Lacks(String share) implements Run {}
 
     /** It has settled the call without the cluster. */
     record Settled(Ending ending) implements Run {}

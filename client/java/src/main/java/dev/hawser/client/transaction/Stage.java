@@ -21,6 +21,10 @@ enum Stage {
     HELD_BACK,
     AWAITING_CHANGE,
     IN_DOUBT,
+    /** A share that was unavailable when its process was paused, and may be back by now. */
+    AWAITING_SHARE,
+    /** The gateway's notice of a deletion that has denied it. Until then, opening the name would give the dead share. */
+    AWAITING_DELETION,
     /** The view to hold its commit. */
     COMMITTED,
     DONE;
@@ -43,6 +47,10 @@ enum Stage {
 
     /** Tells whether any new view may end the wait. */
     boolean watchesView() {
-        return this == AWAITING_TOKEN || this == HELD_BACK || this == AWAITING_CHANGE;
+        return this == AWAITING_TOKEN
+                || this == HELD_BACK
+                || this == AWAITING_CHANGE
+                || this == AWAITING_SHARE
+                || this == AWAITING_DELETION;
     }
 }

@@ -37,13 +37,14 @@ final class Submission {
     final List<ShareKey> onlyRead = new ArrayList<>(0);
     final List<ShareKey> onlyWritten = new ArrayList<>(0);
 
-    /** Seals a draft, or throws {@link Unsendable}. */
-    Submission(Draft draft, TxId id, int number, long rank, long heardThrough) {
+    /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
+    Submission(Draft draft, boolean onlyReads, TxId id, int number, long rank, long heardThrough) {
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
         touches.sort(BY_SHARE);
         List<Part> parts = new ArrayList<>(touches.size());
         for (Draft.Touch touch : touches) {
-            Part part = touch.writer.toPart(touch.share.id());
+            Part whole = touch.writer.toPart(touch.share.id());
+            Part part = onlyReads ? new Part(whole.share(), whole.reads(), List.of(), List.of()) : whole;
             if (!part.isEmpty()) {
                 check(touch.share, part);
                 parts.add(part);
@@ -52,11 +53,13 @@ final class Submission {
             }
         }
         attempt = new Attempt(id, number, rank, draft.snapshotTime(), heardThrough, parts);
-        if (attempt.itemCount() > Attempt.MAX_ITEMS) {
+        // The list of groups is counted always, so that what fits does not depend on whether a share has moved.
+        int items = attempt.itemCount() + shares.size();
+        if (items > Attempt.MAX_ITEMS) {
             throw new Unsendable(
                     RefusalReason.TOO_LARGE,
-                    "It has %,d reads and writes, and the limit is %,d. Split the work into several transactions."
-                            .formatted(attempt.itemCount(), Attempt.MAX_ITEMS));
+                    "It has %,d reads and writes, with two for each share, and the limit is %,d. Split the work into several transactions."
+                            .formatted(items, Attempt.MAX_ITEMS));
         }
         var out = new ByteWriter(512);
         new ToGateway.Submit(attempt, groupsOfMovedShares()).write(out);
@@ -139,7 +142,8 @@ final class Submission {
             }
         }
         for (Span read : part.reads()) {
-            if (read instanceof Key key && touch.writer.writesTo(key).isEmpty()) {
+            if (read instanceof Key key
+                    && (part.writes().isEmpty() || touch.writer.writesTo(key).isEmpty())) {
                 onlyRead.add(new ShareKey(touch.share, key));
             }
         }

@@ -2,6 +2,7 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.TransactionId;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Micros;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,6 +15,9 @@ import java.util.random.RandomGenerator;
  * after an unknown outcome that number must never rise again, and the process takes a new origin.
  */
 public final class TransactionIds {
+    /** Outcomes are kept by their ids' births, and a few minutes longer than is promised. An id may use up this much of those. */
+    static final long FRESH_MICROS = Micros.ofSeconds(60);
+
     private static final int MAX_UNUSED = 250_000;
     private static final int MAX_REMEMBERED = 10_000;
 
@@ -67,6 +71,11 @@ public final class TransactionIds {
         long earliest = loggedTime;
         Origin current = origin;
         return new TxId(current.owner, current.number, lastBirth.updateAndGet(last -> Math.max(last + 1, earliest)));
+    }
+
+    /** Tells whether the id was already stale so long ago. */
+    boolean wasStale(TxId id, long agoMicros) {
+        return loggedTime - agoMicros - id.birth() > FRESH_MICROS;
     }
 
     /** Tells whether this process minted the id. No other can use that without adopting it. */

@@ -37,7 +37,7 @@ final class LiveShare {
     /** Whether views leave it out. That lasts from when it is set aside until it follows the frames again, and fits the other shares. */
     boolean unavailable;
 
-    /** The view that its copy is at, while it is aside. */
+    /** The view that its copy is at, while it is aside or adrift. */
     long asideAt;
 
     /** Whether the gateway has been asked to bring it back from aside, and has not answered. */
@@ -137,6 +137,12 @@ final class LiveShare {
         standing = Standing.ASIDE;
         unavailable = true;
         dropStaged();
+    }
+
+    /** Is left out of a session that resumes at the view. */
+    void setAdrift(long view) {
+        asideAt = standing == Standing.CURRENT ? view : asideAt;
+        standing = Standing.ADRIFT;
     }
 
     private void endStaging() {

@@ -4,6 +4,7 @@ import dev.hawser.HawserException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Share;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -84,6 +85,13 @@ public final class Openings {
         return (downloading ? downloadBeganMicros : loop.nowMicros()) - pastDownloadsMicros;
     }
 
+    /** Takes a new view, of which only the time and age may be new. */
+    public void onView(boolean changed) {
+        if (changed || waiting.stream().anyMatch(opening -> opening.awaitsFreshView)) {
+            advance();
+        }
+    }
+
     /** Ends the calls whose shares are all in the view, and asks for what the others lack. */
     public void advance() {
         if (!waiting.isEmpty()) {
@@ -93,20 +101,34 @@ public final class Openings {
 
     /** Asks for the shares that the new session's greeting had no room for, and those that were just joining. */
     public void onWelcome() {
+        // Requests are repeated in the new session, so their answers are late enough for every call that waits.
+        for (Opening opening : waiting) {
+            opening.awaitsFreshView &= opening.distinct.stream().anyMatch(name -> views.named(name) != null);
+        }
         List<LiveShare> adrift = views.sharesAdrift().stream()
                 .filter(share -> !askedFor.containsKey(share.handle.name()))
                 .toList();
         if (!adrift.isEmpty()) {
-            reopen(adrift, share -> 0, views::rejoinAfresh, problem -> {
-                LOG.error("{} shares could not be opened again, and are now closed. {}", adrift.size(), problem.text());
-                adrift.stream().filter(this::isOpen).forEach(views::drop);
-            });
+            reopen(adrift, share -> 0, views::rejoinAfresh, problem -> onLeftAdrift(adrift, problem))
+                    .retryOnlyWhile(() -> false);
         }
         advance();
     }
 
+    /** One lost group fails the request for all. They go aside, so that the view moves, and pulses tell which can come back. */
+    private void onLeftAdrift(List<LiveShare> adrift, Problem problem) {
+        List<LiveShare> open = adrift.stream().filter(this::isOpen).toList();
+        if (Requests.isPassing(problem)) {
+            views.setAside(open);
+        } else {
+            LOG.error("{} shares could not be opened again, and are now closed. {}", open.size(), problem.text());
+            open.forEach(views::drop);
+        }
+    }
+
     private void advance(Opening opening) {
-        List<Share> shares = views.handOut(opening.names);
+        boolean isTooOld = opening.awaitsFreshView && !views.latest().isFreshAfter(opening.began);
+        List<Share> shares = isTooOld ? null : views.handOut(opening.names);
         if (shares != null) {
             opening.distinct.forEach(name -> Objects.requireNonNull(views.named(name)).handedOut = true);
             opening.end();
@@ -166,6 +188,12 @@ public final class Openings {
             }
         }
         advance();
+    }
+
+    /** Tells whether the share's copy comes, or has come, in answer to a request that has served no caller yet. */
+    private boolean isUnderWay(String name) {
+        LiveShare share = views.named(name);
+        return share == null ? askedFor.containsKey(name) : !share.handedOut || share.unavailable;
     }
 
     private boolean isOpen(LiveShare share) {
@@ -233,6 +261,11 @@ public final class Openings {
         final Set<String> distinct;
         final boolean create;
         final CompletableFuture<List<Share>> result;
+        final Moment began = Moment.now(loop);
+
+        /** The answer to an earlier request may lack a commit that was confirmed before this call. */
+        boolean awaitsFreshView;
+
         private final long timeoutMicros;
         private final long beganMicros = waitingClockMicros();
         private Timer deadline;
@@ -241,6 +274,7 @@ public final class Openings {
             this.names = names;
             this.distinct = new LinkedHashSet<>(names);
             this.create = create;
+            awaitsFreshView = distinct.stream().anyMatch(Openings.this::isUnderWay);
             this.result = result;
             this.timeoutMicros = timeoutMicros;
             deadline = loop.schedule(timeoutMicros, this::expire);

@@ -137,6 +137,11 @@ public final class View implements RawSnapshot {
         return Duration.of(stamp.freshAt.microsUntil(Moment.now(loop)) + 1, ChronoUnit.MICROS);
     }
 
+    /** Tells whether the view is known to hold every commit that was confirmed before the moment. */
+    public boolean isFreshAfter(Moment moment) {
+        return stamp.freshAt.isAfter(moment);
+    }
+
     @Override
     public boolean holds(String share) {
         return find(share) != null;

@@ -120,7 +120,7 @@ public final class Views {
             } else if (share.unavailable) {
                 share.setAside(receivedTime);
             } else {
-                share.standing = Standing.ADRIFT;
+                share.setAdrift(receivedTime);
                 adrift.add(share);
             }
         }
@@ -192,12 +192,19 @@ public final class Views {
         stagedEntries.forEach(trail::add);
         clearFrame();
         showThoseThatAreBack();
-        heldBack = doubts.wouldTear(sharesExcept(share -> share.unavailable)) || !adrift.isEmpty();
+        heldBack = doubts.wouldTear(sharesExcept(share -> share.unavailable)) || !adrift.isEmpty() || wouldLoseAll();
         if (heldBack) {
             holdBack();
         } else {
             publish();
         }
+    }
+
+    /** The last shares go aside for the sake of an open. Until that has brought one, the view has nothing to gain by leaving them out. */
+    private boolean wouldLoseAll() {
+        return !unavailable.isEmpty()
+                && unavailable.size() == byId.size()
+                && !latest.shares().isEmpty();
     }
 
     /**
@@ -229,6 +236,7 @@ public final class Views {
     void setAside(List<LiveShare> lost) {
         lost.forEach(share -> share.setAside(receivedTime));
         unavailable.addAll(lost);
+        lost.forEach(adrift::remove);
         staging.removeAll(lost);
         layoutStale = true;
         if (doubts.recount(byId.values())) {
@@ -387,7 +395,7 @@ public final class Views {
      * Gives out a hold on each of the shares, or returns null if the view lacks one. The lock keeps the last user of a
      * share from closing it between the look and the count.
      */
-    synchronized @Nullable List<Share> handOut(List<String> names) {
+    public synchronized @Nullable List<Share> handOut(List<String> names) {
         if (!names.stream().allMatch(latest::holds)) {
             return null;
         }

@@ -74,7 +74,11 @@ final class ChangeNotifier extends Notifier {
         // Shares may have been closed while the news waited for the executor.
         View view = Objects.requireNonNull(next.caughtUp != null ? next.caughtUp : next.newest)
                 .withoutUnwantedShares();
-        View before = seen == null ? view.withoutShares() : seen;
+        // A share that has been closed and opened again is new to the watcher.
+        View before = seen == null ? view.withoutShares() : seen.withoutUnwantedShares();
+        if (!lastSeen.isEmpty()) {
+            lastSeen = lastSeenOf(before.unavailableShares(), before);
+        }
         Changes changes;
         boolean matters = true;
         if (next.caughtUp != null) {

@@ -12,6 +12,7 @@ abstract class Notifier implements Subscription {
     private final Executor executor;
     private final Consumer<Notifier> onClose;
     private boolean underWay;
+    private volatile boolean wasRejected;
     private volatile boolean closed;
 
     Notifier(Executor executor, Consumer<Notifier> onClose) {
@@ -35,14 +36,16 @@ abstract class Notifier implements Subscription {
         }
         try {
             executor.execute(this::deliver);
+            wasRejected = false;
         } catch (Throwable failure) {
-            // The news keeps, and the next news tries again.
+            // The news keeps.
             synchronized (this) {
                 underWay = false;
             }
-            if (!(failure instanceof RejectedExecutionException)) {
-                ListenerFailures.report("A watcher's executor failed. The next change tries it again.", failure);
+            if (!wasRejected && !(failure instanceof RejectedExecutionException)) {
+                ListenerFailures.report("A watcher's executor failed. It is tried again until it works.", failure);
             }
+            wasRejected = true;
         }
     }
 

@@ -70,6 +70,12 @@ public final class Watchers {
         }
     }
 
+    /** Sets out again with the news that an executor has rejected. */
+    public void retryRejected() {
+        ofChanges.forEach(Notifier::wake);
+        ofState.forEach(Notifier::wake);
+    }
+
     private void onClose(Notifier closed) {
         inbox.post(() -> {
             ofChanges.remove(closed);

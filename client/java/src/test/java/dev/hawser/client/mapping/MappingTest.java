@@ -139,7 +139,8 @@ class MappingTest {
         for (String cut : List.of(whole.substring(0, 9), whole.substring(9), "\uD83E" + whole)) {
             assertThatThrownBy(() -> texts.encode(cut)).hasMessageContaining("surrogate");
         }
-        assertThatThrownBy(() -> ObjectMapper.of(Character.class).encode('\uD83E')).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> ObjectMapper.of(Character.class).encode('\uD83E'))
+                .hasMessageContaining("surrogate");
     }
 
     @Test

@@ -181,9 +181,11 @@ class VersionsTest {
     void soIsOneOfASet() {
         record NewTour(Set<NewStop> stops) {}
         record OldTour(Set<OldStop> stops) {}
-        ShareWriter tours = shareWith(ObjectMapper.of(NewTour.class).encode(new NewTour(Set.of(new NewStop("Oslo", 4)))));
+        ShareWriter tours =
+                shareWith(ObjectMapper.of(NewTour.class).encode(new NewTour(Set.of(new NewStop("Oslo", 4)))));
 
-        assertThatThrownBy(() -> ObjectMapper.of(OldTour.class).put(tours, KEY, new OldTour(Set.of(new OldStop("Hull")))))
+        assertThatThrownBy(
+                        () -> ObjectMapper.of(OldTour.class).put(tours, KEY, new OldTour(Set.of(new OldStop("Hull")))))
                 .isInstanceOf(MappingException.class);
     }
 
@@ -208,8 +210,10 @@ class VersionsTest {
         assertThat(putReads(Past.class, new Past(Set.of()))).isTrue();
         assertThat(putReads(Marked.class, new Marked(null))).isTrue();
         assertThat(putReads(Marked.class, new Marked(OldStatus.LOADED))).isFalse();
-        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.EMPTY))).isTrue();
-        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.LOADED))).isFalse();
+        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.EMPTY)))
+                .isTrue();
+        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.LOADED)))
+                .isFalse();
     }
 
     @Test

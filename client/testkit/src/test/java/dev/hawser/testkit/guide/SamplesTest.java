@@ -250,7 +250,7 @@ class SamplesTest {
     static Resolution settle(Hawser hawser, TransactionId id) {
         Resolution resolution = hawser.resolve(id);
         while (resolution instanceof Resolution.Unknown && hawser.state() != ConnectionState.CLOSED) {
-            resolution = hawser.resolve(id); // Each call waits up to the deadline.
+            resolution = hawser.resolve(id); // Each call waits up to the deadline, or throws on an interrupt.
         }
         return resolution;
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -116,9 +117,18 @@ class ThreadsTest extends TwoProcesses {
         SharedMap<String, Integer> counts = yard.map("counts", Integer.class);
         var patient = TransactionOptions.DEFAULT.withDeadline(Duration.ofDays(1));
 
+        Thread waiter = Thread.currentThread();
+
         Outcome<Integer> outcome = us.tryTransact(patient, tx -> {
             counts.get(tx, "never");
-            Thread.currentThread().interrupt();
+            long beganNanos = System.nanoTime();
+            // Until the view is known to be current, the deadline too would refuse the call as stale.
+            CompletableFuture.runAsync(() -> {
+                while (System.nanoTime() - beganNanos < us.snapshot().age().toNanos()) {
+                    LockSupport.parkNanos(1_000_000);
+                }
+                waiter.interrupt();
+            });
             return tx.awaitChange();
         });
 

@@ -134,21 +134,26 @@ final class Pilot {
             int kind = dice.nextInt(8);
             Block block = port.get(dice.nextInt(port.size()));
             Duration deadline = dice.nextInt(4) == 0 ? Duration.ofMillis(1 + dice.nextInt(200)) : Clerk.USUAL_DEADLINE;
-            return clerk.run(TransactionOptions.labelled("VISIT"), deadline, calls -> {
-                        if (kind < 4) {
-                            calls.get(visited, Block.NOTE);
-                        }
-                        if (kind > 1) {
-                            calls.put(visited, Block.NOTE, "visited");
-                            calls.add(visited, Step.TALLY, 1);
-                        }
-                        if (kind == 7) {
-                            Job.REVISE_HEADER.run(calls, port, dice);
-                        } else if (kind != 0 && kind != 6) {
-                            calls.add(block, Step.TALLY, 1);
-                        }
-                    })
-                    .result();
+            Event.Ended ended = clerk.run(TransactionOptions.labelled("VISIT"), deadline, calls -> {
+                if (kind < 4) {
+                    calls.get(visited, Block.NOTE);
+                }
+                if (kind > 1) {
+                    calls.put(visited, Block.NOTE, "visited");
+                    calls.add(visited, Step.TALLY, 1);
+                }
+                if (kind == 7) {
+                    Job.REVISE_HEADER.run(calls, port, dice);
+                } else if (kind != 0 && kind != 6) {
+                    calls.add(block, Step.TALLY, 1);
+                }
+            });
+            if (ended.reason().equals("DELETED")) {
+                // Otherwise the next open of the name would give this share again.
+                String got = "deleted: " + visited.share().isDeleted();
+                recorder.add(new Event.Probed(Topic.OLD_HANDLES, "visit to " + visited.number(), "deleted: true", got));
+            }
+            return ended.result();
         }
     }
 }

@@ -7,23 +7,19 @@ import java.time.Duration;
 import java.util.stream.Stream;
 
 /**
- * The two refusals that the documents allow later than 5 s after an outage. Each needs evidence from the caller's own
+ * The one refusal that the documents allow later than 5 s after an outage. It needs evidence from the caller's own
  * connection, so that it cannot excuse a refusal which has another cause.
  */
 final class Aftermath {
     private static final long SHEDDING_NANOS = Duration.ofMillis(6500).toNanos();
-    private static final long WAKING_NANOS = Duration.ofMillis(1500).toNanos();
 
     private Aftermath() {}
 
     static boolean explains(History history, Work work) {
-        return history.spans(Condition.FAULT).stream()
-                .filter(fault -> fault.fromNanos() < work.endNanos())
-                .anyMatch(fault -> switch (work.ending()) {
-                    case "REFUSED OVERLOADED" -> isShed(history, work, fault);
-                    case "REFUSED UNAVAILABLE" -> sleptThrough(history, work, fault);
-                    default -> false;
-                });
+        return work.ending().equals("REFUSED OVERLOADED")
+                && history.spans(Condition.FAULT).stream()
+                        .filter(fault -> fault.fromNanos() < work.endNanos())
+                        .anyMatch(fault -> isShed(history, work, fault));
     }
 
     /** For 6.5 s after its shares are back, a connection may refuse a call that waits behind another of its own. */
@@ -44,17 +40,6 @@ final class Aftermath {
                 .filter(view -> view.freshNanos() > nanos && view.unavailable().isEmpty())
                 .mapToLong(Event.Viewed::toNanos)
                 .reduce(nanos + Service.RECONNECT_NANOS, Math::min);
-    }
-
-    /** A process that was frozen with a share unavailable still lacks that share in the moment when it wakes. */
-    private static boolean sleptThrough(History history, Work work, Event.Span fault) {
-        long awakeNanos = awakeAfter(history, work, fault);
-        return awakeNanos > fault.toNanos()
-                && work.endNanos() < awakeNanos + WAKING_NANOS
-                && viewsBeside(history, work)
-                        .anyMatch(view -> view.fromNanos() > fault.fromNanos()
-                                && view.fromNanos() < awakeNanos
-                                && !view.unavailable().isEmpty());
     }
 
     /** Returns the fault's end, or that of a long pause which kept the process from noticing it. */

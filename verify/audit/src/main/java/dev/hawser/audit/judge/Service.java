@@ -107,7 +107,7 @@ final class Service {
                 boolean ranOutOfTime =
                         work.ended != null && List.of("CONFLICT", "IN_DOUBT").contains(work.ended.reason());
                 boolean failed = ranOutOfTime || work.told() == Result.REFUSED || work.told() == Result.UNKNOWN;
-                boolean kept = !failed || work.lostItsId() || lostItsShare(work);
+                boolean kept = !failed || work.lostItsId();
                 if (!kept && Aftermath.explains(history, work)) {
                     refusedInAftermath++;
                 } else {
@@ -115,15 +115,6 @@ final class Service {
                 }
             }
         }
-    }
-
-    /** A call whose answer is lost cannot be sent again once its share is deleted. It is unknown, and must still resolve. */
-    private boolean lostItsShare(Work work) {
-        return work.told() == Result.UNKNOWN
-                && !work.runs.isEmpty()
-                && history.deletions.stream()
-                        .anyMatch(deletion -> deletion.fromNanos() < work.endNanos()
-                                && work.lastRun().steps().stream().anyMatch(step -> step.share() == deletion.share()));
     }
 
     /** Tells whether some other fault may be why a transaction failed. */

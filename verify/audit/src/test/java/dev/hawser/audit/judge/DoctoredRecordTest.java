@@ -250,10 +250,10 @@ class DoctoredRecordTest {
     }
 
     @Test
-    void aShareMayStillBeUnavailableOnlyToAProcessThatHasJustWoken() {
+    void aShareThatIsBackMayNotBeUnavailableEvenToAProcessThatHasJustWoken() {
         var frozen = new Event.Paused("c0", nanos(8), nanos(16));
 
-        assertThat(refused(afterAnOutage().add(frozen), "UNAVAILABLE", 17)).isEmpty();
+        assertThat(refused(afterAnOutage().add(frozen), "UNAVAILABLE", 17)).containsExactly(Promise.CALM);
         assertThat(refused(afterAnOutage().add(frozen), "UNAVAILABLE", 18)).containsExactly(Promise.CALM);
         assertThat(refused(afterAnOutage(), "UNAVAILABLE", 17)).containsExactly(Promise.CALM);
     }

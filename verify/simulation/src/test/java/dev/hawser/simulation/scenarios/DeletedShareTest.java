@@ -197,7 +197,7 @@ class DeletedShareTest {
     }
 
     @Test
-    void aCommitWhoseVerdictWasLostBeforeTheDeletionIsUnknownAtOnceAndResolves() {
+    void aCommitWhoseVerdictWasLostBeforeTheDeletionIsReportedAsCommitted() {
         Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
         var loading = load("box");
         story.passMillis(50);
@@ -209,8 +209,9 @@ class DeletedShareTest {
 
         wake.run();
 
-        var unknown = (Outcome.Unknown<?>) story.await(loading);
-        assertThat(story.await(planner.hawser().resolveAsync(unknown.id()))).isInstanceOf(Resolution.Committed.class);
+        Outcome<?> outcome = story.await(loading);
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        assertThat(story.await(planner.hawser().resolveAsync(outcome.id()))).isInstanceOf(Resolution.Committed.class);
     }
 
     /** The first step is the directory's decision. Each later one is half a millisecond further, until the deletion is over. */

@@ -1,0 +1,56 @@
+package dev.hawser.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Shares leave the view only so that others can go on. */
+class SharesAsideTest extends ClientStory {
+    @Test
+    void theLastSharesStayInTheViewUntilAnOpenHasBroughtAnother() {
+        gateway.unavailable = List.of(YARD, BERTH);
+        loop.passMillis(2_000);
+        client.openAsync(List.of("gate"));
+        loop.passMillis(300);
+        assertThat(gateway.takeAll(ToGateway.SetAside.class)).isNotEmpty();
+
+        gateway.send(end(200));
+        assertThat(client.snapshot().shares()).containsExactly("yard", "berth");
+        assertThat(client.snapshot().time()).isEqualTo(100);
+
+        gateway.send(
+                new ToProcess.Opened(
+                        gateway.takeAll(ToGateway.Open.class).get(0).request(), List.of(3)),
+                end(201));
+        assertThat(client.snapshot().shares()).containsExactly("gate");
+    }
+
+    @Test
+    void aLostShareThatTheHelloHadNoRoomForDoesNotStopTheOthers() {
+        token = "x".repeat(15_997);
+        loop.passMillis(6_000);
+        gateway.unavailable = List.of(BERTH);
+        assertThat(reconnect().shares()).containsExactly(YARD);
+
+        gateway.send(
+                end(150),
+                new ToProcess.Failed(gateway.take(ToGateway.Reopen.class).request(), problem(Problem.Code.UNAVAILABLE)),
+                end(200));
+
+        assertThat(client.snapshot().time()).isEqualTo(200);
+        assertThat(client.snapshot().unavailableShares()).containsExactly("berth");
+        rewriteSlot("!");
+        submitted();
+
+        gateway.unavailable = List.of();
+        loop.passMillis(300);
+        ToGateway.Reopen reopen = gateway.take(ToGateway.Reopen.class);
+        assertThat(reopen).isEqualTo(new ToGateway.Reopen(reopen.request(), List.of(BERTH), List.of(100L)));
+        gateway.send(new ToProcess.Opened(reopen.request(), List.of(BERTH)), end(300));
+        assertThat(read(client.snapshot(), "berth", "slot")).isEqualTo("empty");
+    }
+}

@@ -1,0 +1,13 @@
+# Calls that wait for the executor have no deadline, and an overload then commits nothing
+
+Reports: L2. Harm: hang. State: fixed.
+
+**How it showed.** At twice the rate that the executor could run, nothing committed until 50 s after the overload had ended.
+
+**Cause.** A new call went to the executor before the loop knew of it, and its body was run however late.
+
+**Fix.** At most 256 new calls wait for the executor. The rest wait in the admission queue, which keeps deadlines and refuses an overload. No body is run after its deadline.
+
+**Cost.** In a burst of over 256 calls, the later ones pass through the loop before they run.
+
+**Test.** `BusyExecutorTest`, both of which failed before the fix. The first reproduction no longer shows it.

@@ -1,0 +1,13 @@
+# A `YearMonth` after the year 9999 is stored, and can never be read
+
+Reports: C18. Harm: lost data. State: fixed.
+
+**How it showed.** The commit succeeded, and each read of the record threw.
+
+**Cause.** `toString` leaves out the plus that `parse` demands.
+
+**Fix.** It is read with or without the sign, so stored values come back too.
+
+**Cost.** None.
+
+**Test.** `MappingTest.datesOfEveryYearComeBack`, which failed before the fix. The first reproduction no longer shows it.

@@ -1,0 +1,13 @@
+# A heap that is full for a moment kills the connection's thread, and every call hangs
+
+Reports: C3. Harm: hang. State: fixed.
+
+**How it showed.** After 300 ms of a full heap the state stayed `CONNECTED`, the view never moved, and no call ended.
+
+**Cause.** Nothing noticed the end of a loop's thread, and only that thread keeps deadlines.
+
+**Fix.** A thread that ends though its loop was not closed tells its connections, which close as after [any unexpected error](error-in-a-frame-leaves-a-hole.md). That is tried until there is memory for it. New connections get another loop.
+
+**Cost.** None beyond that of the other fix.
+
+**Test.** `ThreadTroubleTest.aConnectionWhoseThreadDiesEndsItsCallsAndTheNextGetsAnotherThread`, which failed before the fix. The first reproduction, which really fills a heap ten times, no longer shows it.

@@ -1,0 +1,13 @@
+# With very many shares, one lost group stops the whole process
+
+Reports: C20. Harm: broken promise. State: fixed.
+
+**How it showed.** A process had more shares than its hello could name. After a new session in an outage, its view stood still and nothing was sent.
+
+**Cause.** The other shares were asked for in one request, which waited for the lost group.
+
+**Fix.** If that request fails for a passing reason, its shares are set aside, and come back as pulses allow.
+
+**Cost.** Healthy shares among them are unavailable for a moment.
+
+**Test.** `SharesAsideTest.aLostShareThatTheHelloHadNoRoomForDoesNotStopTheOthers`, which failed before the fix. The first reproduction no longer shows it.

@@ -1,0 +1,13 @@
+# A call gets an id that has already expired, and never resolves
+
+Reports: B1. Harm: broken promise. State: fixed.
+
+**How it showed.** After a pause of 70 minutes a call ended as unknown, and resolved as expired. A `take` that had waited as long was refused as `INVALID`.
+
+**Cause.** An id is born at the last time that its process has heard of, and never changed.
+
+**Fix.** Nothing is sent while the last answered probe is over a minute old. An id that the library made, and that has aged by a minute, is replaced before an attempt, and the body runs again. An id that the application gave never changes, so one from `newTransactionId` just after such a pause can still be refused as too old.
+
+**Cost.** `Transaction.id()` may differ between runs. A call after a long pause or wait runs once more.
+
+**Test.** `StaleBirthTest`, the first reproduction, all of which failed before the fix.

@@ -1,0 +1,13 @@
+# One address that leads to another cluster closes the connection for good
+
+Reports: C13. Harm: crash. State: fixed.
+
+**How it showed.** One of two given addresses came to lead to another cluster. After a broken link the process was closed, though the other worked.
+
+**Cause.** The first `WRONG_CLUSTER` from a given address closed it.
+
+**Fix.** It closes only when all given addresses have said so since its last welcome.
+
+**Cost.** After a restore, a process one of whose addresses stays dead is `DISCONNECTED`, and not `CLOSED`. Its refusals say what the others answer.
+
+**Test.** `ConnectionTest.oneAddressThatLeadsToAnotherClusterIsPassedOver`, which failed before the fix. The first reproduction no longer shows it. The older test that demanded the close now has both addresses say so.
