@@ -232,6 +232,41 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /**
+     * Asks what a group has of a share, after the move with which the directory says that it has come to rest. It is answered with
+     * {@code Holding}, unless the group still serves an older copy.
+     *
+     * @param firstGroup the group in which the share was created
+     */
+    record AskHolding(int share, int move, int firstGroup, int asker) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(50)
+                    .writeVarint(share)
+                    .writeVarint(move)
+                    .writeVarint(firstGroup)
+                    .writeVarint(asker);
+        }
+    }
+
+    /**
+     * Answers {@code AskHolding}.
+     *
+     * @param serves whether the group serves the share, by that move or a later one
+     * @param sealedBy the move for which the group keeps a whole, sealed copy, or 0 if it has none
+     */
+    record Holding(int share, int move, int group, boolean serves, int sealedBy) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(51)
+                    .writeVarint(share)
+                    .writeVarint(move)
+                    .writeVarint(group)
+                    .writeBoolean(serves)
+                    .writeVarint(sealedBy);
+        }
+    }
+
     /** Tells which logged times a replica's own clock has seen grow older than the short and the long retention. */
     record Aged(long pastShort, long pastLong) implements ToGroup {
         @Override
@@ -327,6 +362,8 @@ public sealed interface ToGroup extends Message {
             case 30 -> new Delete(in.readInt(), IdRanges.read(in));
             case 40 -> new Given(Bookmark.readList(in), read(in));
             case 41 -> new Judge(in.readInt(), in.readVarint(), Bookmark.read(in), Bookmark.read(in));
+            case 50 -> new AskHolding(in.readInt(), in.readInt(), in.readInt(), in.readInt());
+            case 51 -> new Holding(in.readInt(), in.readInt(), in.readInt(), in.readBoolean(), in.readInt());
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

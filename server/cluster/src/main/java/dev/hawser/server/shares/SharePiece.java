@@ -23,6 +23,10 @@ public record SharePiece(
         long through,
         boolean sealed,
         byte[] data) {
+    public SharePiece ofMove(int other) {
+        return new SharePiece(share, other, source, since, number, last, through, sealed, data);
+    }
+
     public void write(ByteWriter out) {
         out.writeVarint(share)
                 .writeVarint(move)

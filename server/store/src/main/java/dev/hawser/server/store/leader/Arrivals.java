@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.SharePiece;
 import dev.hawser.server.store.GroupContext;
@@ -30,12 +29,18 @@ final class Arrivals {
         this.batcher = batcher;
     }
 
-    /** Takes the shares that the directory has moving to this group, at every tick. */
-    void pursue(List<ShareEntry> incoming) {
-        pulls.values().removeIf(pull -> pull.isOver() || incoming.stream().noneMatch(pull::isFor));
-        for (ShareEntry share : incoming) {
-            pulls.computeIfAbsent(share.id(), id -> new Pull(id, share.moves() + 1, share.group()))
-                    .tick();
+    /**
+     * A share that is to arrive by a move.
+     *
+     * @param sealedBy 0, or if the move has been lost, that for which the source has sealed the copy that survived
+     */
+    record Wanted(int share, int move, int source, int sealedBy) {}
+
+    /** Takes the shares that are to come to this group, at every tick. */
+    void pursue(List<Wanted> incoming) {
+        pulls.values().removeIf(pull -> pull.isOver() || !incoming.contains(pull.wanted));
+        for (Wanted wanted : incoming) {
+            pulls.computeIfAbsent(wanted.share(), unused -> new Pull(wanted)).tick();
         }
     }
 
@@ -49,7 +54,7 @@ final class Arrivals {
     private final class Pull {
         private final int share;
         private final int move;
-        private final int source;
+        private final Wanted wanted;
 
         /** The request that is unanswered, or null between passes and while a piece is being logged. */
         private ToGroup.@Nullable AskPiece asked;
@@ -64,14 +69,10 @@ final class Arrivals {
         /** Whether further passes would not make the last one shorter. */
         private boolean caughtUp;
 
-        Pull(int share, int move, int source) {
-            this.share = share;
-            this.move = move;
-            this.source = source;
-        }
-
-        boolean isFor(ShareEntry entry) {
-            return entry.id() == share && entry.moves() + 1 == move;
+        Pull(Wanted wanted) {
+            this.wanted = wanted;
+            share = wanted.share();
+            move = wanted.move();
         }
 
         boolean isOver() {
@@ -101,16 +102,19 @@ final class Arrivals {
 
         private void startPass() {
             Moves.Place place = moves.placeOf(share);
-            long since = place.move() == move ? place.time() : 0;
+            // What has arrived of a move that was lost may be newer than the copy that survived.
+            boolean salvages = wanted.sealedBy() > 0;
+            long since = place.move() == move && !salvages ? place.time() : 0;
             long pass = context.loop().random().nextLong();
             repeats = 0;
-            ask(new ToGroup.AskPiece(pass, share, move, context.group(), since, 0, caughtUp));
+            ask(new ToGroup.AskPiece(
+                    pass, share, salvages ? wanted.sealedBy() : move, context.group(), since, 0, caughtUp));
         }
 
         private void ask(ToGroup.AskPiece ask) {
             asked = ask;
             askedAtMicros = context.nowMicros();
-            context.sendToGroup(source, ask);
+            context.sendToGroup(wanted.source(), ask);
         }
 
         void take(ToGroup.Piece message) {
@@ -130,7 +134,7 @@ final class Arrivals {
             }
             index = message.index();
             logging = true;
-            batcher.log(new Command.TakePiece(piece), Haste.NEXT, unused -> onLogged(ask, piece));
+            batcher.log(new Command.TakePiece(piece.ofMove(move)), Haste.NEXT, unused -> onLogged(ask, piece));
         }
 
         private void onLogged(ToGroup.AskPiece ask, SharePiece piece) {
@@ -140,7 +144,7 @@ final class Arrivals {
             }
             if (!piece.last()) {
                 ask(new ToGroup.AskPiece(
-                        ask.pass(), share, move, ask.target(), ask.since(), piece.number() + 1, false));
+                        ask.pass(), share, ask.move(), ask.target(), ask.since(), piece.number() + 1, false));
                 return;
             }
             int pieces = piece.number() + 1;

@@ -61,6 +61,7 @@ public final class Leader {
     private final Copies copies;
     private final Departures departures;
     private final Arrivals arrivals;
+    private final Salvage salvage;
     private final MoveOrders moveOrders;
     private final LatestTimes latestTimes;
     private final Forgetting forgetting;
@@ -94,7 +95,8 @@ public final class Leader {
         arrivals = new Arrivals(context, state.moves(), batcher);
         meter = new LoadMeter(
                 context.group(), context.roster()::groupCount, context.loop().random(), context.nowMicros());
-        moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals);
+        salvage = new Salvage(context, state.moves(), batcher);
+        moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals, salvage);
         scheduler =
                 new AttemptScheduler(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
@@ -177,6 +179,10 @@ public final class Leader {
             departures.onAsk(server, ask);
         } else if (message instanceof ToGroup.Piece piece) {
             arrivals.onPiece(piece);
+        } else if (message instanceof ToGroup.AskHolding ask) {
+            salvage.onAsk(ask);
+        } else if (message instanceof ToGroup.Holding holding) {
+            salvage.onHolding(holding);
         } else if (message instanceof ToGroup.Delete delete) {
             deleter.onDelete(server, delete);
         } else if (message instanceof ToGroup.Aged aged) {

@@ -7,22 +7,21 @@ import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Moves;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Does what the directory's entries ask of one group. The copy that it goes by may be old, since each command names its move. */
 final class MoveOrders {
-    private static final Logger LOG = LoggerFactory.getLogger(MoveOrders.class);
 
     private final int group;
     private final Moves moves;
     private final Batcher batcher;
     private final Arrivals arrivals;
+    private final Salvage salvage;
 
     /** The last revision of the shares in which no move had ended that the group's log lacks. */
     private long agreedRevision;
 
-    MoveOrders(int group, Moves moves, Batcher batcher, Arrivals arrivals) {
+    MoveOrders(int group, Moves moves, Batcher batcher, Arrivals arrivals, Salvage salvage) {
+        this.salvage = salvage;
         this.group = group;
         this.moves = moves;
         this.batcher = batcher;
@@ -35,12 +34,14 @@ final class MoveOrders {
      * @return the shares whose moves have ended with them in this group, which the directory should be told
      */
     List<ShareEntry> pursue(Shares shares) {
-        if (!agreesWith(shares)) {
-            return List.of();
+        List<ShareEntry> missed = missedIn(shares);
+        List<Arrivals.Wanted> wanted = new ArrayList<>(salvage.pursue(missed));
+        for (ShareEntry share : shares.moving()) {
+            if (share.movingTo() == group && !missed.contains(share)) {
+                wanted.add(new Arrivals.Wanted(share.id(), share.moves() + 1, share.group(), 0));
+            }
         }
-        arrivals.pursue(shares.moving().stream()
-                .filter(share -> share.movingTo() == group)
-                .toList());
+        arrivals.pursue(wanted);
         List<ShareEntry> ended = new ArrayList<>();
         for (ShareEntry share : shares.moving()) {
             int move = share.moves() + 1;
@@ -55,17 +56,17 @@ final class MoveOrders {
             ShareEntry share = shares.get(id);
             int move = moves.placeOf(id).move();
             // A share that this copy merely lacks may still be needed by its target.
-            if (share != null && share.moves() >= move) {
-                batcher.log(new Command.FreeShare(id, move), Haste.LINGER, Batcher.Callback.NONE);
+            if (share != null && share.moves() >= move && share.group() != group) {
+                salvage.freeOnceHeld(share);
             }
         }
         return ended;
     }
 
-    /** Tells whether the log has every move that has ended, and has the log mended if not. */
-    private boolean agreesWith(Shares shares) {
+    /** Returns the shares whose last moves have ended, though the log lacks that. */
+    private List<ShareEntry> missedIn(Shares shares) {
         if (shares.revision() == agreedRevision) {
-            return true;
+            return List.of();
         }
         List<ShareEntry> missed = shares.stream()
                 .filter(share -> share.moves() > 0)
@@ -74,18 +75,7 @@ final class MoveOrders {
                         || moves.placeOf(share.id()).move() > 0)
                 .filter(share -> moves.lacks(share.id(), share.moves(), share.group() == group))
                 .toList();
-        for (ShareEntry share : missed) {
-            var mend = new Command.PlaceShare(share.id(), share.moves(), share.group(), share.group() == group);
-            batcher.log(
-                    mend,
-                    Haste.NEXT,
-                    unused -> LOG.warn(
-                            "Group {} has lost the move of '{}' to group {} from its log, and goes by the directory",
-                            group,
-                            share.name(),
-                            share.group()));
-        }
         agreedRevision = missed.isEmpty() ? shares.revision() : agreedRevision;
-        return missed.isEmpty();
+        return missed;
     }
 }

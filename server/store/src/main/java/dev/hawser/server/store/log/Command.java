@@ -152,15 +152,27 @@ public sealed interface Command {
         }
     }
 
-    /** Puts a share where the directory says that a move has left it, in a group that was forced to go on without that part of its log. */
-    record PlaceShare(int share, int move, int holder, boolean here) implements Command {
+    /**
+     * Stops serving a share, in a group that was forced to go on without the end of a move.
+     *
+     * @param firstGroup whether the share was created in this group
+     */
+    record SetShareAside(int share, int move, int holder, boolean firstGroup) implements Command {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(16)
                     .writeVarint(share)
                     .writeVarint(move)
                     .writeVarint(holder)
-                    .writeBoolean(here);
+                    .writeBoolean(firstGroup);
+        }
+    }
+
+    /** Serves what this group has left of a share whose arrival it has lost, as no other group has a better copy. */
+    record ReviveShare(int share, int move) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(17).writeVarint(share).writeVarint(move);
         }
     }
 
@@ -203,7 +215,8 @@ public sealed interface Command {
             case 13 -> new SealShare(in.readInt(), in.readInt(), in.readInt());
             case 14 -> new KeepShare(in.readInt(), in.readInt());
             case 15 -> new FreeShare(in.readInt(), in.readInt());
-            case 16 -> new PlaceShare(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
+            case 16 -> new SetShareAside(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
+            case 17 -> new ReviveShare(in.readInt(), in.readInt());
             case 20 -> new Delete(in.readInt(), IdRanges.read(in));
             case 40 -> new BeginEra(in.readLong());
             default -> throw new MalformedException("unknown kind of command " + kind);

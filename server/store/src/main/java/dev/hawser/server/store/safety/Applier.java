@@ -149,8 +149,10 @@ public final class Applier {
             state.moves.keep(keep.share(), keep.move());
         } else if (command instanceof Command.FreeShare free) {
             state.moves.free(free.share(), free.move());
-        } else if (command instanceof Command.PlaceShare place) {
-            state.moves.place(place.share(), place.move(), place.holder(), place.here());
+        } else if (command instanceof Command.SetShareAside aside) {
+            state.moves.setAside(aside.share(), aside.move(), aside.holder(), aside.firstGroup());
+        } else if (command instanceof Command.ReviveShare revive) {
+            state.moves.revive(revive.share(), revive.move());
         }
         return null;
     }

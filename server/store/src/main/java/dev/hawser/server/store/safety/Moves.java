@@ -229,25 +229,43 @@ public final class Moves {
         }
         Place place = placeOf(share);
         return here
-                ? place.move < move || (place.move == move && place.stage == Stage.ARRIVING)
+                ? place.move < move || (place.move == move && place.stage != Stage.HERE)
                 : place.move < move && place.stage == Stage.HERE;
     }
 
+    /** Returns the move for which the group keeps a whole, sealed copy of the share, or 0. A copy that was never written does not count. */
+    public int sealedBy(int share) {
+        Place place = placeOf(share);
+        ShareObjects objects = inTransit.get(share);
+        return place.stage == Stage.GONE && objects != null && objects.lastWrite() > 0 ? place.move : 0;
+    }
+
+    /** Seals a share that the group serves by an older move than this. Its copy may be the only one left. No feed shows that seal. */
+    void setAside(int share, int move, int holder, boolean firstGroup) {
+        if (!lacks(share, move, false) || preparedOn(share).findAny().isPresent()) {
+            return;
+        }
+        int arrivedBy = placeOf(share).move;
+        if (arrivedBy > 0 || firstGroup) {
+            seal(share, arrivedBy + 1, holder);
+        } else {
+            // The group has no note, as the share has never been here.
+            state.shares.remove(share);
+            places.put(share, new Place(Stage.GONE, 0, holder, 0, 0));
+        }
+    }
+
     /** Goes on with whatever is left of the share, as a group that has lost its log does with all others. */
-    void place(int share, int move, int holder, boolean here) {
-        if (!lacks(share, move, here) || preparedOn(share).findAny().isPresent()) {
+    void revive(int share, int move) {
+        if (!lacks(share, move, true) || lacks(share, move, false)) {
             return;
         }
         ShareObjects rest = inTransit.remove(share);
-        if (!here) {
-            state.shares.remove(share);
-        } else if (rest != null) {
+        if (rest != null) {
             state.shares.put(share, rest);
             state.last = Math.max(state.last, rest.lastWrite());
         }
-        places.put(
-                share,
-                here ? new Place(Stage.HERE, move, 0, 0, state.index) : new Place(Stage.GONE, move, holder, 0, 0));
+        places.put(share, new Place(Stage.HERE, move, 0, 0, state.index));
     }
 
     void free(int share, int move) {

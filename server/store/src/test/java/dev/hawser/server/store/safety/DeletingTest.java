@@ -57,7 +57,8 @@ class DeletingTest {
 
         group.apply(DELETE);
         group.apply(seal);
-        group.apply(new Command.PlaceShare(SHARE, 1, 2, false));
+        group.apply(new Command.SetShareAside(SHARE, 1, 2, true));
+        group.apply(new Command.ReviveShare(SHARE, 1));
 
         assertThat(group.state().moves().notedAmong(IdRanges.of(SHARE))).isEmpty();
         assertThat(group.state().moves().sharesInTransit()).isEmpty();
