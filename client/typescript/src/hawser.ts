@@ -5,6 +5,7 @@ import { Engine } from './engine.js';
 import {
   AbortedError,
   CommittedNotInViewError,
+  HawserError,
   InDoubtError,
   NoSuchShareError,
   OutcomeUnknownError,
@@ -45,6 +46,8 @@ export interface ShareLocation {
 export class Hawser {
   readonly #engine: Engine;
   readonly #deadlineMs: number;
+  /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
+  readonly #unfinishedDeletions = new Map<string, number>();
 
   private constructor(engine: Engine, deadlineMs: number) {
     this.#engine = engine;
@@ -95,22 +98,42 @@ export class Hawser {
   /**
    * Deletes a share and all its objects, for good. It takes the admin right on the share, which need not be open here. Once this has
    * resolved, nothing more commits to the share, and its name is free. Every process that has it open is told. If this rejects as
-   * unavailable after the deletion has begun, the cluster finishes it.
+   * unavailable after the deletion has begun, the cluster finishes it. If the name has a new share by the time that the call is repeated,
+   * the repeat rejects, and leaves that share alone.
    *
    * @returns false if there was no such share
    */
   async delete(name: string): Promise<boolean> {
+    const { requests } = this.#engine;
+    // The request names the share's id, since it may be repeated after another share has taken the name.
+    const share = await requests.ask({ kind: 'locate', name }, this.#deadlineMs).then(
+      (located) => located.share,
+      (failure: unknown) => (failure instanceof NoSuchShareError ? 0 : Promise.reject(failure)),
+    );
+    if (share === 0) {
+      // An order to create the share may still be on its way, from a call that has given up.
+      await requests.ask({ kind: 'delete', share, absentName: name }, this.#deadlineMs);
+      this.#unfinishedDeletions.delete(name);
+      return false;
+    }
+    const meant = this.#unfinishedDeletions.get(name) ?? share;
+    this.#unfinishedDeletions.delete(name);
+    if (meant !== share) {
+      throw new HawserError(
+        `The share '${name}' that an earlier call could not finish deleting is gone. The name now belongs to a new share, ` +
+          'which has been left alone. To delete that one too, call again.',
+      );
+    }
     try {
-      // The request names the share's id, since it may be repeated after another share has taken the name.
-      const { share } = await this.#engine.requests.ask({ kind: 'locate', name }, this.#deadlineMs);
-      await this.#engine.requests.ask({ kind: 'delete', share }, this.#deadlineMs);
-      // This process drops its own copy at once, or it would be given that if it created the name again.
-      this.#engine.onMessage({ kind: 'deleted', shares: [share] });
-      return true;
+      await requests.ask({ kind: 'delete', share }, this.#deadlineMs);
     } catch (failure) {
-      if (failure instanceof NoSuchShareError) return false;
+      if (failure instanceof RefusedError && failure.reason === 'unavailable')
+        this.#unfinishedDeletions.set(name, share);
       throw failure;
     }
+    // This process drops its own copy at once, or it would be given that if it created the name again.
+    this.#engine.onMessage({ kind: 'deleted', shares: [share] });
+    return true;
   }
 
   /** Asks the cluster which group holds a share, and which server leads that. */

@@ -59,6 +59,7 @@ const toGateway: ToGateway[] = [
   { kind: 'reopen', request: 7, shares: [2], views: [300] },
   { kind: 'locate', request: 8, name: 'a' },
   { kind: 'delete', request: 9, share: 300 },
+  { kind: 'confirm', ticket: Uint8Array.of(1, 2), order: { kind: 'delete', request: 9, share: 0, absentName: 'a' } },
   { kind: 'listShares', request: 2, prefix: 'yard/' },
   { kind: 'submit', attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts } },
   {
@@ -110,6 +111,7 @@ const toProcess: ToProcess[] = [
   { kind: 'opened', request: 1, shares: [7, 300], generations: [0, 200] },
   { kind: 'located', request: 8, share: 300, group: 2, leader: 5 },
   { kind: 'done', request: 9 },
+  { kind: 'ticket', request: 9, ticket: Uint8Array.of(1, 2) },
   { kind: 'deleted', shares: [7, 300] },
   { kind: 'shareNames', request: 2, names: ['yard/A', 'Å'] },
   { kind: 'framePart', share: 7, content: 'entries', data: expect.any(Uint8Array) },

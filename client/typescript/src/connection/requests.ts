@@ -23,6 +23,8 @@ interface Request {
   /** Whether it is worth repeating after a passing problem. */
   readonly isWanted: () => boolean;
   isDueAgain: boolean;
+  /** The last that a gateway has given this order. The cluster carries the order out only with a ticket, and only once. */
+  ticket?: Uint8Array;
 }
 
 const PASSING_PROBLEMS: Problem['code'][] = ['overloaded', 'unavailable', 'tryElsewhere'];
@@ -75,13 +77,13 @@ export class Requests {
       if (this.connection.state === 'closed') {
         this.#end(number, new RefusedError(this.connection.refusal()));
       } else if (request.isDueAgain) {
-        request.isDueAgain = false;
-        this.connection.send({ ...request.question, request: number });
+        this.#repeat(number, request);
       }
     }
   }
 
-  onReply(reply: Reply | Incoming<'failed'>): void {
+  onReply(reply: Reply | Incoming<'failed'> | Incoming<'ticket'>): void {
+    if (reply.kind === 'ticket') return this.#confirm(reply);
     if (reply.kind !== 'failed') return this.#end(reply.request, reply);
     const request = this.#byNumber.get(reply.request);
     if (request?.isWanted() && request.question.kind !== 'admin' && PASSING_PROBLEMS.includes(reply.problem.code)) {
@@ -91,8 +93,25 @@ export class Requests {
     }
   }
 
+  /** Confirms an order, unless its caller has given up. */
+  #confirm({ request: number, ticket }: Incoming<'ticket'>): void {
+    const request = this.#byNumber.get(number);
+    if (!request?.isWanted()) return this.#end(number, this.connection.timeoutError('The order'));
+    request.ticket = ticket;
+    this.#repeat(number, request);
+  }
+
+  #repeat(number: number, request: Request): void {
+    request.isDueAgain = false;
+    const order = { ...request.question, request: number };
+    this.connection.send(request.ticket ? { kind: 'confirm', ticket: request.ticket, order } : order);
+  }
+
   #end(number: number, reply: Reply | Error): void {
     const request = this.#byNumber.get(number);
+    if (request?.ticket && reply instanceof RefusedError && reply.reason !== 'invalid') {
+      reply.message += ' (The order may have been carried out, or may still be.)';
+    }
     this.#byNumber.delete(number);
     request?.onEnd(reply);
   }

@@ -1,7 +1,7 @@
 import type { Connection } from '../connection/connection.js';
 import { after, Moment } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
-import { RefusedError } from '../errors.js';
+import { NoSuchShareError, RefusedError } from '../errors.js';
 import { requireWellFormed } from '../kernel/keys.js';
 import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
@@ -159,7 +159,9 @@ export class Openings {
     const onEnd = (reply: Incoming<'opened'> | Error) => {
       for (const name of names) this.#askedFor.delete(name);
       if (reply instanceof Error) {
-        opening.end(reply);
+        // Somebody has deleted the share since this call created it, and one call creates it only once.
+        const isOvertaken = opening.create && reply instanceof NoSuchShareError;
+        opening.end(isOvertaken ? new RefusedError(refused('unavailable', reply.message)) : reply);
         return this.advance();
       }
       if (reply.shares.length !== names.length || reply.generations.length !== names.length)

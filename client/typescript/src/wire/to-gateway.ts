@@ -11,7 +11,7 @@ export type Question =
   | { kind: 'reopen'; shares: readonly number[]; views: readonly number[] }
   | { kind: 'listShares'; prefix: string }
   | { kind: 'locate'; name: string }
-  | { kind: 'delete'; share: number }
+  | { kind: 'delete'; share: number; absentName?: string }
   | { kind: 'resolve'; id: TransactionId }
   | { kind: 'adopt'; id: TransactionId; adopter: bigint }
   | { kind: 'admin'; command: string; json: string };
@@ -28,6 +28,7 @@ export type ToGateway =
       bookmarks?: readonly Bookmark[];
     }
   | { kind: 'bookmarks'; bookmarks: readonly Bookmark[] }
+  | { kind: 'confirm'; ticket: Uint8Array; order: Question & { request: number } }
   | { kind: 'close'; share: number }
   | { kind: 'setAside'; shares: readonly number[] }
   | { kind: 'submit'; attempt: Attempt; groups?: number[] }
@@ -90,7 +91,13 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
     case 'delete':
-      return out.byte(33).varint(message.request).varint(message.share);
+      return out
+        .byte(33)
+        .varint(message.request)
+        .varint(message.share)
+        .string(message.absentName ?? '');
+    case 'confirm':
+      return write(out.byte(50).bytes(message.ticket), message.order);
     case 'submit':
       if (!message.groups?.some((group) => group !== 0)) return writeAttempt(out.byte(5), message.attempt);
       return writeAttempt(out.byte(34), message.attempt).list(message.groups, (to, group) => to.varint(group));

@@ -55,6 +55,7 @@ export type ToProcess =
   | { kind: 'opened'; request: number; shares: number[]; generations: number[] }
   | { kind: 'located'; request: number; share: number; group: number; leader: number }
   | { kind: 'done'; request: number }
+  | { kind: 'ticket'; request: number; ticket: Uint8Array }
   | { kind: 'deleted'; shares: number[] }
   | { kind: 'shareNames'; request: number; names: string[] }
   | { kind: 'framePart'; share: number; content: (typeof CONTENTS)[number]; data: Uint8Array }
@@ -122,6 +123,8 @@ function readMessage(input: Reader): ToProcess {
       };
     case 32:
       return { kind: 'done', request: input.varint() };
+    case 50:
+      return { kind: 'ticket', request: input.varint(), ticket: input.bytes().slice() };
     case 33:
       return { kind: 'deleted', shares: input.list(readInt) };
     case 5:

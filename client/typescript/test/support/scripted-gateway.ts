@@ -97,6 +97,14 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(4).varint(request).varint(1).varint(share).varint(1).varint(generation));
   }
 
+  ticket(request: number, ticket: Uint8Array): Promise<void> {
+    return this.#say(new Writer().byte(50).varint(request).bytes(ticket));
+  }
+
+  located(request: number, share: number): Promise<void> {
+    return this.#say(new Writer().byte(31).varint(request).varint(share).varint(1).varint(1));
+  }
+
   refuseRequest(request: number): Promise<void> {
     return this.#say(new Writer().byte(3).varint(request).byte(8).string('Not now.'));
   }

@@ -80,6 +80,7 @@ public interface Hawser extends AutoCloseable {
      * @return false if there was no such share
      * @throws UnavailableException if it did not finish by the deadline, as when a commit on the share is in doubt. If it has begun, the
      *     cluster finishes it
+     * @throws HawserException if this repeats such a call, and the name has a new share by now. That share is left alone
      */
     boolean delete(String name);
 

@@ -20,8 +20,15 @@ final class Operator implements AutoCloseable {
 
     private final Hawser hawser;
 
+    /** A status from an older directory, as another gateway may have, does not know of the last order. */
+    private long orderedAtVersion;
+
     Operator(ConnectOptions cluster) {
         hawser = connect(cluster);
+    }
+
+    Operator(Hawser hawser) {
+        this.hawser = hawser;
     }
 
     /** Waits for servers that are still starting. */
@@ -63,8 +70,9 @@ final class Operator implements AutoCloseable {
 
     /** Gives an order, and returns the cluster's answer. */
     String order(String command, Order order) {
-        return Json.read(hawser.admin(command, Json.write(order)), Order.Done.class)
-                .message();
+        Order.Done done = Json.read(hawser.admin(command, Json.write(order)), Order.Done.class);
+        orderedAtVersion = done.directoryVersion();
+        return done.message();
     }
 
     /** Waits until the status is as wanted, and tells of each change in the progress meanwhile. */
@@ -73,7 +81,7 @@ final class Operator implements AutoCloseable {
         String told = "";
         while (true) {
             ClusterStatus status = persist(this::status, deadlineNanos, progress);
-            if (wanted.test(status)) {
+            if (status.directoryVersion() >= orderedAtVersion && wanted.test(status)) {
                 return status;
             }
             String doing = StatusText.progress(status);

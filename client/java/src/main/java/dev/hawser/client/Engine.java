@@ -191,6 +191,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             views.onDeleted(deleted.shares());
         } else if (message instanceof ToProcess.Located located) {
             requests.onReply(located.request(), located);
+        } else if (message instanceof ToProcess.Ticket ticket) {
+            requests.onTicket(ticket);
         } else if (message instanceof ToProcess.Done done) {
             requests.onReply(done.request(), done);
         } else if (message instanceof ToProcess.Resolved resolved) {

@@ -22,8 +22,10 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +46,9 @@ final class Questions {
     private final Openings openings;
     private final Views views;
     private final Set<CompletableFuture<?>> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
+
+    /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
+    private final Map<String, Integer> unfinishedDeletions = Collections.synchronizedMap(new LinkedHashMap<>());
 
     Questions(
             ClientSettings settings,
@@ -103,12 +108,46 @@ final class Questions {
      */
     CompletableFuture<Boolean> delete(String name) {
         return find(name)
-                .thenCompose(found -> ask(number -> new ToGateway.Delete(number, found.share()), ToProcess.Done.class)
-                        .thenAccept(done -> views.onDeleted(List.of(found.share()))))
-                .thenApply(done -> true)
+                .thenCompose(found -> delete(name, found.share()))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
-                        ? CompletableFuture.completedFuture(false)
+                        ? deleteAbsent(name)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Boolean> delete(String name, int share) {
+        Integer meant = unfinishedDeletions.remove(name);
+        if (meant != null && meant != share) {
+            throw new HawserException(
+                    ("The share '%s' that an earlier call could not finish deleting is gone. The name now belongs"
+                                    + " to a new share, which has been left alone. To delete that one too, call again.")
+                            .formatted(name));
+        }
+        return ask(number -> new ToGateway.Delete(number, share), ToProcess.Done.class)
+                .whenComplete((done, failure) -> {
+                    if (failure instanceof UnavailableException) {
+                        rememberUnfinished(name, share);
+                    }
+                })
+                .thenApply(done -> {
+                    views.onDeleted(List.of(share));
+                    return true;
+                });
+    }
+
+    private void rememberUnfinished(String name, int share) {
+        unfinishedDeletions.put(name, share);
+        if (unfinishedDeletions.size() > MAX_UNANSWERED) {
+            unfinishedDeletions.remove(unfinishedDeletions.keySet().iterator().next());
+        }
+    }
+
+    /** An order to create the share may still be on its way, from a call that has given up. */
+    private CompletableFuture<Boolean> deleteAbsent(String name) {
+        return ask(number -> new ToGateway.Delete(number, 0, name), ToProcess.Done.class)
+                .thenApply(done -> {
+                    unfinishedDeletions.remove(name);
+                    return false;
+                });
     }
 
     private CompletableFuture<ToProcess.Located> find(String name) {

@@ -4,6 +4,7 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.SingleFlight;
@@ -54,7 +55,8 @@ final class Membership {
         if (layout != null && !layout.isRemoved(self.id())) {
             ServerEntry entry = layout.server(self.id());
             if (entry == null || !entry.member().equals(self)) {
-                registering.run(answer -> control.client().submit(new Command.Register(self), answer));
+                registering.run(answer ->
+                        control.client().order(Orders.aboutServer(self.id()), new Command.Register(self), answer));
             }
         }
     }

@@ -14,6 +14,7 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
@@ -107,7 +108,7 @@ public final class Server {
                 self.id(),
                 loop,
                 copy,
-                new DirectoryClient(loop, courier, copy, settings.silence()),
+                new DirectoryClient(loop, courier, clock, copy, settings.silence()),
                 paths,
                 new SlowLeaders(loop::nowMicros, paths));
         heartbeats = new Heartbeats(
@@ -342,9 +343,9 @@ public final class Server {
         return logFailure != null ? logFailure : control.copy().saveFailure();
     }
 
-    private void forceRejoin(int group) {
+    private void forceRejoin(Outage outage) {
         if (replicas != null) {
-            replicas.forceRejoin(group);
+            replicas.forceRejoin(outage);
         }
     }
 

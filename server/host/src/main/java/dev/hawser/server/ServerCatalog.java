@@ -6,6 +6,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
@@ -136,7 +137,16 @@ final class ServerCatalog implements Catalog {
 
     @Override
     public void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer) {
-        control.loop().execute(() -> finder.find(names, create, answer.on(loop)));
+        if (create) {
+            Confirmation.atOnce(confirmation -> create(names, confirmation, loop, answer));
+        } else {
+            control.loop().execute(() -> finder.find(names, answer.on(loop)));
+        }
+    }
+
+    @Override
+    public void create(List<String> names, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
+        control.loop().execute(() -> finder.create(names, confirmation, answer.on(loop)));
     }
 
     @Override
@@ -145,9 +155,18 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public void delete(int id, Loop loop, Answer<Integer> answer) {
+    public void delete(ShareEntry share, Confirmation confirmation, Loop loop, Answer<Integer> answer) {
         Answer<Integer> onLoop = answer.on(loop);
-        control.loop().execute(() -> deletions.delete(id, onLoop.after(directory -> onLoop.accept(id))));
+        control.loop()
+                .execute(() ->
+                        deletions.delete(share, confirmation, onLoop.after(directory -> onLoop.accept(share.id()))));
+    }
+
+    @Override
+    public void deleteAbsent(String name, Confirmation confirmation, Loop loop, Answer<Integer> answer) {
+        Answer<Integer> onLoop = answer.on(loop);
+        control.loop()
+                .execute(() -> deletions.deleteAbsent(name, confirmation, onLoop.after(directory -> onLoop.accept(0))));
     }
 
     @Override
@@ -167,8 +186,8 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public void admin(String command, String arguments, Loop loop, Answer<String> answer) {
-        admin.run(command, arguments, answer.on(loop));
+    public void admin(String command, String arguments, Confirmation confirmation, Loop loop, Answer<String> answer) {
+        admin.run(command, arguments, confirmation, answer.on(loop));
     }
 
     /**

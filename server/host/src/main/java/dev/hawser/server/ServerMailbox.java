@@ -1,6 +1,7 @@
 package dev.hawser.server;
 
 import dev.hawser.server.admin.Survey;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
@@ -9,7 +10,7 @@ import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.SlowLeaders;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
@@ -20,7 +21,7 @@ record ServerMailbox(
         DirectoryClient client,
         Deletions deletions,
         Survey survey,
-        IntConsumer forceRejoin)
+        Consumer<Outage> forceRejoin)
         implements Courier.Handler<ToServer> {
 
     @Override
@@ -48,8 +49,8 @@ record ServerMailbox(
             survey.onAskReport(from, ask);
         } else if (message instanceof ToServer.Report report) {
             survey.onReport(from, report);
-        } else if (message instanceof ToServer.ForceRejoin order && order.run() == heartbeats.run()) {
-            forceRejoin.accept(order.group());
+        } else if (message instanceof ToServer.ForceRejoin order) {
+            forceRejoin.accept(order.outage());
         }
     }
 }

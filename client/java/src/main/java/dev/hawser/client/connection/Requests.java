@@ -1,6 +1,7 @@
 package dev.hawser.client.connection;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -14,7 +15,10 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that await their one reply. Each is repeated in every new session, and after a passing problem. */
+/**
+ * The requests that await their one reply. Each is repeated in every new session, and after a passing problem. An order is repeated with
+ * the last ticket that it was given, by which the cluster carries it out only once.
+ */
 public final class Requests {
 
     private final Loop loop;
@@ -56,6 +60,22 @@ public final class Requests {
         }
     }
 
+    /** Confirms an order, unless its caller has given up. */
+    public void onTicket(ToProcess.Ticket given) {
+        Request request = byNumber.get(given.request());
+        if (request == null) {
+            return;
+        }
+        ByteReader.require(request.message instanceof ToGateway.Order, "a request that is no order is given a ticket");
+        if (request.isWanted.getAsBoolean()) {
+            request.ticket = given.ticket();
+            request.transmit();
+        } else {
+            request.cancel();
+            request.onFailure.accept(new Problem(Problem.Code.UNAVAILABLE, "nobody waits for the order any more"));
+        }
+    }
+
     public void onFailed(ToProcess.Failed failed) {
         Request request = byNumber.get(failed.request());
         if (request == null) {
@@ -67,7 +87,9 @@ public final class Requests {
             request.retryLater(failed.problem());
         } else {
             request.cancel();
-            request.onFailure.accept(failed.problem());
+            Problem problem = failed.problem();
+            request.onFailure.accept(
+                    isPassing(problem) ? new Problem(problem.code(), request.withDoubt(problem.text())) : problem);
         }
     }
 
@@ -98,6 +120,7 @@ public final class Requests {
         private final Alarm retry = new Alarm(loop, this::transmit);
         private BooleanSupplier isWanted = () -> true;
         private @Nullable Problem lastProblem;
+        private @Nullable Slice ticket;
 
         private Request(int number, ToGateway message, Consumer<ToProcess> onReply, Consumer<Problem> onFailure) {
             this.number = number;
@@ -121,9 +144,14 @@ public final class Requests {
         /** Says, for people, why there is no answer yet. */
         public String obstacle() {
             if (!connection.isAnswering()) {
-                return connection.trouble().text();
+                return withDoubt(connection.trouble().text());
             }
-            return lastProblem == null ? "The cluster has not answered; check its status." : lastProblem.text();
+            return withDoubt(
+                    lastProblem == null ? "The cluster has not answered; check its status." : lastProblem.text());
+        }
+
+        private String withDoubt(String text) {
+            return ticket == null ? text : text + " (The order may have been carried out, or may still be.)";
         }
 
         private void retryLater(Problem problem) {
@@ -134,7 +162,7 @@ public final class Requests {
 
         private void transmit() {
             retry.cancel();
-            connection.send(message);
+            connection.send(ticket == null ? message : new ToGateway.Confirm(ticket, (ToGateway.Order) message));
         }
     }
 }

@@ -141,7 +141,7 @@ public final class Openings {
         if (!lacking.isEmpty()) {
             // A request that outlived its call would keep shortcuts from moving the view for as long as the group is
             // down.
-            ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking)))
+            ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking, opening.create)))
                     .retryOnlyWhile(() -> waiting.contains(opening));
         }
     }
@@ -244,9 +244,13 @@ public final class Openings {
         }
     }
 
-    private static HawserException toException(Problem problem, List<String> names) {
+    private static HawserException toException(Problem problem, List<String> names, boolean create) {
         if (problem.code() != Problem.Code.NO_SUCH_SHARE) {
             return Problems.toException(problem);
+        }
+        if (create) {
+            // Somebody has deleted the share since this call created it, and one call creates it only once.
+            return new UnavailableException(problem.text());
         }
         // The gateway's text names the one that is missing.
         return new NoSuchShareException(names.stream()

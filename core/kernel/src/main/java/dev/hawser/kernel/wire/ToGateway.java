@@ -3,6 +3,7 @@ package dev.hawser.kernel.wire;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
@@ -79,8 +80,21 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** A request that can change the directory. The gateway may answer it with a {@code Ticket}, and then waits for {@code Confirm}. */
+    sealed interface Order extends Message {
+        int request();
+    }
+
+    /** Repeats an order with the ticket that a gateway has given it. However many copies of this arrive, it takes effect at most once. */
+    record Confirm(Slice ticket, Order order) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            order.write(out.writeByte(50).writeSlice(ticket));
+        }
+    }
+
     /** Asks for shares to join the view, all at one frame. */
-    record Open(int request, List<String> names, boolean create) implements ToGateway {
+    record Open(int request, List<String> names, boolean create) implements ToGateway, Order {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(2).writeVarint(request).writeStrings(names).writeBoolean(create);
@@ -235,7 +249,7 @@ public sealed interface ToGateway extends Message {
     }
 
     /** An operator's command, with its arguments in JSON. */
-    record Admin(int request, String command, String arguments) implements ToGateway {
+    record Admin(int request, String command, String arguments) implements ToGateway, Order {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(11).writeVarint(request).writeString(command).writeString(arguments);
@@ -321,11 +335,20 @@ public sealed interface ToGateway extends Message {
         }
     }
 
-    /** Deletes a share. It names the id, so that a repeat cannot reach a later share of the same name. The answer is {@code Done}. */
-    record Delete(int request, int share) implements ToGateway {
+    /**
+     * Deletes a share. It names the id, so that a repeat cannot reach a later share of the same name. The answer is {@code Done}.
+     *
+     * @param share 0 if no share has the name. That deletes nothing, but no earlier order can create the share afterwards
+     * @param absentName the name in that case, and otherwise empty
+     */
+    record Delete(int request, int share, String absentName) implements ToGateway, Order {
+        public Delete(int request, int share) {
+            this(request, share, "");
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(33).writeVarint(request).writeVarint(share);
+            out.writeByte(33).writeVarint(request).writeVarint(share).writeString(absentName);
         }
     }
 
@@ -343,7 +366,7 @@ public sealed interface ToGateway extends Message {
             case 1, 12, 13 -> readHello(kind, in);
             case 40 -> new Bookmarks(Bookmark.readList(in));
             case 41 -> readHelloWithBookmarks(in);
-            case 2 -> new Open(in.readInt(), in.readList(ByteReader::readString), in.readBoolean());
+            case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
             case 5 -> new Submit(Attempt.read(in));
@@ -364,7 +387,7 @@ public sealed interface ToGateway extends Message {
             case 26 -> new Receipt(in.readVarint());
             case 35 -> new Overloaded();
             case 10 -> new Renew(in.readString());
-            case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
+            case 50 -> new Confirm(Slice.of(in.readBytes()), readOrder(in.readByte(), in));
             case 14 -> new Have(in.readVarint());
             case 15 -> new Adopt(in.readInt(), TxId.read(in), in.readLong());
             case 16 -> new Leave();
@@ -376,7 +399,6 @@ public sealed interface ToGateway extends Message {
             case 28 -> new SetAside(in.readList(ByteReader::readInt));
             case 29 -> new Reopen(in.readInt(), in.readList(ByteReader::readInt), in.readList(ByteReader::readVarint));
             case 32 -> new Locate(in.readInt(), in.readString());
-            case 33 -> new Delete(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }
@@ -393,6 +415,15 @@ public sealed interface ToGateway extends Message {
             }
         }
         throw new MalformedException("a hello must follow its bookmarks");
+    }
+
+    private static Order readOrder(int kind, ByteReader in) {
+        return switch (kind) {
+            case 2 -> new Open(in.readInt(), in.readList(ByteReader::readString), in.readBoolean());
+            case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
+            case 33 -> new Delete(in.readInt(), in.readInt(), in.readString());
+            default -> throw new MalformedException("a message of kind " + kind + " takes no ticket");
+        };
     }
 
     private static Hello readHello(ByteReader in) {

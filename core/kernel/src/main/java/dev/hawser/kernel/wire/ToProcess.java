@@ -288,6 +288,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Says that an order has had no effect, and will have none unless the process sends it again in a {@code Confirm} with this ticket. */
+    record Ticket(int request, Slice ticket) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(50).writeVarint(request).writeSlice(ticket);
+        }
+    }
+
     /** Answers {@code Delete}: the share takes no more commits, and its name is free. */
     record Done(int request) implements ToProcess {
         @Override
@@ -355,6 +363,7 @@ public sealed interface ToProcess extends Message {
             case 30 -> new Fallbacks(in.readList(ByteReader::readString));
             case 31 -> new Located(in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 32 -> new Done(in.readInt());
+            case 50 -> new Ticket(in.readInt(), Slice.of(in.readBytes()));
             case 33 -> new Deleted(in.readList(ByteReader::readInt));
             case 40 -> new Bookmarks(Bookmark.readList(in));
             default -> throw new MalformedException("unknown kind of message " + kind);

@@ -91,6 +91,7 @@ class WireVectorsTest {
         messages.put("reopen", new ToGateway.Reopen(7, List.of(2), List.of(300L)));
         messages.put("locate", new ToGateway.Locate(8, "a"));
         messages.put("delete", new ToGateway.Delete(9, 300));
+        messages.put("confirm", new ToGateway.Confirm(Slice.of(new byte[] {1, 2}), new ToGateway.Delete(9, 0, "a")));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
@@ -154,6 +155,7 @@ class WireVectorsTest {
         messages.put("opened", new ToProcess.Opened(1, List.of(7, 300), List.of(0L, 200L)));
         messages.put("located", new ToProcess.Located(8, 300, 2, 5));
         messages.put("done", new ToProcess.Done(9));
+        messages.put("ticket", new ToProcess.Ticket(9, Slice.of(new byte[] {1, 2})));
         messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What a gateway needs of the directory. Any thread may call any method.
  *
  * <p>The plain getters read this server's copy, which may be behind. The others answer on the given loop, never within
- * the call, and always: after a few seconds without the directory's majority, with {@code UNAVAILABLE}.
+ * the call, and always: after a few seconds without the directory's majority, with {@code UNAVAILABLE}. Those that take a {@link
+ * Confirmation} may ask for that in place of answering.
  */
 public interface Catalog extends Roster {
     /** Returns the cluster's id, or 0 while this server has no copy of the directory. */
@@ -41,15 +42,21 @@ public interface Catalog extends Roster {
      * been deleted, which their groups will say. It fails with {@code NO_SUCH_SHARE}, or with {@code INVALID} for a bad
      * name or too many shares.
      *
-     * @param create whether to create those that are missing
+     * @param create whether to create those that are missing, for a caller inside this server
      */
     void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer);
+
+    /** Finds shares in the same way, and creates those that are missing once the caller has confirmed that. */
+    void create(List<String> names, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer);
 
     /** Finds the share that has the name at some moment after the call, or fails with {@code NO_SUCH_SHARE}. */
     void findLatest(String name, Loop loop, Answer<ShareEntry> answer);
 
     /** Deletes a share, and answers with its id once its name is free. The caller has checked the right to. */
-    void delete(int id, Loop loop, Answer<Integer> answer);
+    void delete(ShareEntry share, Confirmation confirmation, Loop loop, Answer<Integer> answer);
+
+    /** Makes sure that no earlier order creates a share of this name later, and answers with 0. */
+    void deleteAbsent(String name, Confirmation confirmation, Loop loop, Answer<Integer> answer);
 
     /** Finds shares by id, in that order, and leaves out deleted ones. It fails with {@code NO_SUCH_SHARE} for an id that none has had. */
     void findByIds(List<Integer> ids, Loop loop, Answer<List<ShareEntry>> answer);
@@ -64,5 +71,10 @@ public interface Catalog extends Roster {
     void fence(TxId id, Loop loop, Answer<Integer> answer);
 
     /** Carries out an operator's command. The caller has checked the right to. Arguments and result are JSON. */
-    void admin(String command, String arguments, Loop loop, Answer<String> answer);
+    void admin(String command, String arguments, Confirmation confirmation, Loop loop, Answer<String> answer);
+
+    /** Does the same for a caller inside this server. */
+    default void admin(String command, String arguments, Loop loop, Answer<String> answer) {
+        Confirmation.atOnce(confirmation -> admin(command, arguments, confirmation, loop, answer));
+    }
 }

@@ -11,11 +11,92 @@ import dev.hawser.server.directory.ServerEntry.Standing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A change to the directory, as group 0 logs it. Applying one twice does no more than applying it once. */
+/** A change to the directory, as group 0 logs it. One that a late copy could do harm with is logged inside an {@link Ordered}. */
 public sealed interface Command extends Message {
     /** Returns the next state, or throws a {@link Refusal}. */
     DirectoryState applyTo(DirectoryState state);
+
+    /** Returns the refusal that this has left in the state, if it is of a kind whose refusals are remembered. */
+    default @Nullable Problem refusalIn(DirectoryState state) {
+        return null;
+    }
+
+    /** A command with the ticket by which it takes effect at most once, and never late. {@link Orders} has the rules. */
+    record Ordered(Ticket ticket, String subject, Command command) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            if (state.orders().decisionOn(ticket) != null) {
+                return state;
+            }
+            state.orders().admit(this, state.directory().version());
+            DirectoryState next = state;
+            Problem refusal = null;
+            try {
+                next = command.applyTo(state);
+            } catch (Refusal refused) {
+                refusal = refused.problem();
+                if (refusal.code() == Problem.Code.UNAVAILABLE) {
+                    // That decides nothing, and the giver tries again with the same ticket.
+                    throw refused;
+                }
+            }
+            Directory directory = next.directory().version() > state.directory().version()
+                    ? next.directory()
+                    : next.directory().renumbered();
+            var decision = new Orders.Decision(ticket.id(), directory.version(), subject, refusal);
+            return new DirectoryState(
+                    directory, next.fencedThrough(), state.orders().with(decision));
+        }
+
+        @Override
+        public @Nullable Problem refusalIn(DirectoryState state) {
+            Orders.Decision decision = state.orders().decisionOn(ticket);
+            return decision == null ? null : decision.refusal();
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            ticket.write(out.writeByte(50));
+            command.write(out.writeString(subject));
+        }
+    }
+
+    /** Stands in for an order that a server would refuse, so that no other copy of that order is carried out afterwards. */
+    record Refuse(Problem problem) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            throw new Refusal(problem.code(), problem.text());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            problem.write(out.writeByte(51));
+        }
+    }
+
+    /** Stands in for an order that has expired. Leaders' clocks differ, so the log must say that it has. */
+    record Expire(Ordered order) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            if (state.orders().decisionOn(order.ticket()) == null) {
+                state.orders().admit(order, state.directory().version());
+            }
+            return new Ordered(order.ticket(), Orders.NO_SUBJECT, new Refuse(Orders.LAPSED)).applyTo(state);
+        }
+
+        @Override
+        public @Nullable Problem refusalIn(DirectoryState state) {
+            return order.refusalIn(state);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            order.ticket().write(out.writeByte(52));
+            order.command().write(out.writeString(order.subject()));
+        }
+    }
 
     /**
      * Takes over a leader's own copy, if the log has nothing as new: when the cluster is founded, and after an operator
@@ -39,7 +120,7 @@ public sealed interface Command extends Message {
     record Fence(long birth) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return new DirectoryState(state.directory(), Math.max(state.fencedThrough(), birth));
+            return new DirectoryState(state.directory(), Math.max(state.fencedThrough(), birth), state.orders());
         }
 
         @Override
@@ -49,19 +130,21 @@ public sealed interface Command extends Message {
     }
 
     /**
-     * Creates those of the shares that are missing. It does nothing if a share has been deleted that its sender had not heard of, since this
-     * may be a late copy of the very command that created that one.
+     * Creates those of the shares that are missing.
      *
-     * @param highestKnownId the highest id in the sender's copy
      * @param restoredGenerations for each name, its generation in the backup that is being restored; or else empty
      */
-    record CreateShares(List<String> names, int highestKnownId, List<Long> restoredGenerations) implements Command {
+    record CreateShares(List<String> names, List<Long> restoredGenerations) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
             directory.provenance().admit(!restoredGenerations.isEmpty());
-            if (directory.shares().deleted().highest() > highestKnownId) {
-                return state;
+            for (String name : names) {
+                ShareEntry earlier = directory.shares().get(name);
+                if (earlier != null && earlier.deleting()) {
+                    throw new Refusal(
+                            Problem.Code.UNAVAILABLE, "an earlier share '" + name + "' is still being deleted");
+                }
             }
             Map<String, Long> restored = new HashMap<>();
             for (int i = 0; i < Math.min(names.size(), restoredGenerations.size()); i++) {
@@ -79,7 +162,7 @@ public sealed interface Command extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(3).writeStrings(names).writeVarint(highestKnownId);
+            out.writeByte(3).writeStrings(names);
             out.writeList(restoredGenerations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
         }
     }
@@ -343,9 +426,7 @@ public sealed interface Command extends Message {
         return switch (kind) {
             case 1 -> new Adopt(DirectoryState.read(in));
             case 2 -> new Fence(in.readVarint());
-            case 3 ->
-                new CreateShares(
-                        in.readList(ByteReader::readString), in.readInt(), in.readList(ByteReader::readVarint));
+            case 3 -> new CreateShares(in.readList(ByteReader::readString), in.readList(ByteReader::readVarint));
             case 4 -> new Register(Member.read(in));
             case 5 -> new SetStanding(in.readInt(), in.readEnum(Standing.values()));
             case 6 -> new GrowTo(in.readInt());
@@ -360,6 +441,9 @@ public sealed interface Command extends Message {
             case 15 -> new SetBalancing(in.readBoolean());
             case 20 -> new BeginDelete(in.readInt());
             case 21 -> new FinishDelete(in.readInt());
+            case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
+            case 51 -> new Refuse(Problem.read(in));
+            case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
         };
     }

@@ -48,6 +48,11 @@ public record Directory(
         return provenance.startTime() + shares.deleted().size();
     }
 
+    /** Returns the same contents as a later version. */
+    Directory renumbered() {
+        return new Directory(cluster, secret, placement, version + 1, provenance, layout, shares);
+    }
+
     Directory with(Provenance next) {
         return next.equals(provenance)
                 ? this

@@ -9,7 +9,11 @@ import dev.hawser.kernel.bytes.ByteWriter;
  * @param fencedThrough the highest birth among the ids fenced so far. It changes with every resolve, and matters only
  *     to new groups, so it is kept out of the versions that every server copies and saves.
  */
-public record DirectoryState(Directory directory, long fencedThrough) {
+public record DirectoryState(Directory directory, long fencedThrough, Orders orders) {
+    /** Makes a state that remembers none of the orders that led to the directory. */
+    public DirectoryState(Directory directory, long fencedThrough) {
+        this(directory, fencedThrough, Orders.after(directory.version()));
+    }
 
     /** Returns a time that some server's clock has reached, and that no clock should be below after a restart. */
     public long timeReached() {
@@ -21,7 +25,7 @@ public record DirectoryState(Directory directory, long fencedThrough) {
     }
 
     DirectoryState with(Directory next) {
-        return new DirectoryState(next, fencedThrough);
+        return new DirectoryState(next, fencedThrough, orders);
     }
 
     DirectoryState with(Layout next) {
@@ -34,10 +38,10 @@ public record DirectoryState(Directory directory, long fencedThrough) {
 
     public void write(ByteWriter out) {
         directory.write(out);
-        out.writeVarint(fencedThrough);
+        orders.write(out.writeVarint(fencedThrough));
     }
 
     public static DirectoryState read(ByteReader in) {
-        return new DirectoryState(Directory.read(in), in.readVarint());
+        return new DirectoryState(Directory.read(in), in.readVarint(), Orders.read(in));
     }
 }

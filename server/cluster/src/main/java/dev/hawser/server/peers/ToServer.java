@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.memory.Heap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -111,11 +112,11 @@ public sealed interface ToServer extends Message {
         }
     }
 
-    /** Passes on an operator's order. It names the server's run, so that a late copy cannot reach the next. */
-    record ForceRejoin(int group, long run) implements ToServer {
+    /** Passes on an operator's order. */
+    record ForceRejoin(Outage outage) implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(8).writeVarint(group).writeLong(run);
+            outage.write(out.writeByte(8));
         }
     }
 
@@ -179,7 +180,7 @@ public sealed interface ToServer extends Message {
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
             case 6 -> new AskReport(in.readLong());
             case 7 -> new Report(in.readLong(), in.readString());
-            case 8 -> new ForceRejoin(in.readInt(), in.readLong());
+            case 8 -> new ForceRejoin(Outage.read(in));
             case 9 -> new Gaps(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
             case 10 ->
                 new Forward(

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class MoveShareTest {
     private final Founding founding = new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "")), 1, 2);
-    private final DirectoryState created = new Command.CreateShares(List.of("yard"), 1, List.of())
+    private final DirectoryState created = new Command.CreateShares(List.of("yard"), List.of())
             .applyTo(new DirectoryState(Directory.founded(founding), 0));
 
     @Test

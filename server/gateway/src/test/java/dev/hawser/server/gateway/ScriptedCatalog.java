@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.ShareEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,9 +106,19 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public void delete(int id, Loop loop, Answer<Integer> answer) {
-        deleted.add(id);
-        answer.on(loop).accept(id);
+    public void create(List<String> names, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
+        find(names, true, loop, answer);
+    }
+
+    @Override
+    public void delete(ShareEntry share, Confirmation confirmation, Loop loop, Answer<Integer> answer) {
+        deleted.add(share.id());
+        answer.on(loop).accept(share.id());
+    }
+
+    @Override
+    public void deleteAbsent(String name, Confirmation confirmation, Loop loop, Answer<Integer> answer) {
+        answer.on(loop).accept(0);
     }
 
     @Override
@@ -143,7 +154,7 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public void admin(String command, String arguments, Loop loop, Answer<String> answer) {
+    public void admin(String command, String arguments, Confirmation confirmation, Loop loop, Answer<String> answer) {
         answer.on(loop).accept("{}");
     }
 }

@@ -5,18 +5,23 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out operators' commands. docs/operations.md lists them. */
@@ -28,6 +33,8 @@ public final class Admin {
     private final Loop slowLoop;
     private final Survey survey;
 
+    private record Call(Confirmation confirmation, Answer<Object> answer) {}
+
     /** Makes an admin that works on the control loop, and leaves JSON to the slow one. */
     public Admin(Control control, Courier courier, Loop slowLoop, Survey survey) {
         this.control = control;
@@ -37,16 +44,18 @@ public final class Admin {
     }
 
     /** Runs a command. Any thread may call it, and the answer comes on any loop. */
-    public void run(String command, String arguments, Answer<String> answer) {
+    public void run(String command, String arguments, Confirmation confirmation, Answer<String> answer) {
         Answer<Object> inJson = answer.after(result -> slowLoop.execute(() -> answer.accept(Json.write(result))));
         slowLoop.execute(() -> refusing(answer, () -> {
             Refusal.unless(arguments.length() <= MAX_ARGUMENT_CHARS, "the arguments are too long");
             Order order = Json.read(arguments.isBlank() ? "{}" : arguments, Order.class);
-            control.loop().execute(() -> refusing(answer, () -> dispatch(command, order, inJson)));
+            control.loop()
+                    .execute(() -> refusing(answer, () -> dispatch(command, order, new Call(confirmation, inJson))));
         }));
     }
 
-    private void dispatch(String command, Order order, Answer<Object> answer) {
+    private void dispatch(String command, Order order, Call call) {
+        Answer<Object> answer = call.answer;
         Directory directory = control.copy().latest();
         if (directory == null) {
             throw new Refusal(Problem.Code.TRY_ELSEWHERE, "this server has not found its cluster yet");
@@ -63,41 +72,39 @@ public final class Admin {
                         .refresh(answer.after(latest -> answer.accept(ShareListing.of(
                                 latest.shares(), Objects.toString(order.prefix(), ""), control.paths()))));
             case "drain" ->
-                submit(new Command.SetStanding(server, Standing.DRAINING), "server " + server + " is draining", answer);
+                submit(new Command.SetStanding(server, Standing.DRAINING), "server " + server + " is draining", call);
             case "undrain" ->
-                submit(new Command.SetStanding(server, Standing.ACTIVE), "server " + server + " is active", answer);
+                submit(new Command.SetStanding(server, Standing.ACTIVE), "server " + server + " is active", call);
             case "remove" ->
-                submit(new Command.SetStanding(server, Standing.LEAVING), "server " + server + " is leaving", answer);
-            case "move" ->
-                control.client().refresh(answer.after(fresh -> refusing(answer, () -> move(fresh, order, answer))));
-            case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", answer);
-            case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", answer);
-            case "grow" -> grow(directory.layout(), order.groups(), answer);
-            case "force-rejoin" ->
-                survey.gather(
-                        directory.layout(),
-                        answer.<Map<Integer, Survey.Reply>>after(replies -> refusing(
-                                        answer, () -> forceRejoin(directory.layout(), order.group(), replies, answer)))
-                                .on(control.loop()));
-            case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", answer);
-            case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", answer);
+                submit(new Command.SetStanding(server, Standing.LEAVING), "server " + server + " is leaving", call);
+            case "move" -> move(order, call);
+            case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", call);
+            case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", call);
+            case "grow" -> grow(directory.layout(), order.groups(), call);
+            case "force-rejoin" -> forceRejoin(directory.layout(), order.group(), call);
+            case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
+            case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", call);
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }
     }
 
-    private void move(Directory fresh, Order order, Answer<Object> answer) {
+    private void move(Order order, Call call) {
         Refusal.unless(order.share() != null && order.group() != null, "name a share, and the group to move it to");
         String name = Objects.requireNonNull(order.share());
         int to = Objects.requireNonNull(order.group());
-        ShareEntry share = fresh.shares().get(name);
-        if (share == null) {
-            throw new Refusal(Problem.Code.NO_SUCH_SHARE, "there is no share '" + name + "'");
-        }
-        control.client()
-                .submit(
+        control.client().refresh(call.answer.after(fresh -> {
+            ShareEntry share = fresh.shares().get(name);
+            if (share == null) {
+                var refusal = new Problem(Problem.Code.NO_SUCH_SHARE, "there is no share '" + name + "'");
+                submit(new Command.Refuse(refusal), "'" + name + "' has been deleted since", call);
+            } else {
+                submit(
                         new Command.MoveShare(share.id(), share.group(), to, false),
-                        answer.after(next -> answer.accept(new Order.Done(describe(
-                                Objects.requireNonNullElse(next.shares().get(share.id()), share))))));
+                        next -> describe(
+                                Objects.requireNonNullElse(next.shares().get(share.id()), share)),
+                        call);
+            }
+        }));
     }
 
     private static String describe(ShareEntry share) {
@@ -110,21 +117,52 @@ public final class Admin {
     }
 
     /** A new group starts only once all its founders are up, and until it has, no id can be resolved. */
-    private void grow(Layout layout, int groups, Answer<Object> answer) {
-        List<Integer> down = layout.activeStores().stream()
-                .filter(store -> !control.paths().isUp(store))
-                .toList();
-        Refusal.unless(down.isEmpty(), "servers %s are down; start, drain or remove them before adding groups", down);
+    private void grow(Layout layout, int groups, Call call) {
         Refusal.unless(groups >= 1, "say how many groups there should be");
-        submit(new Command.GrowTo(groups), "the cluster has " + groups + " groups", answer);
+        List<Integer> down = layout.activeStores().stream()
+                .filter(store -> !control.paths().takesReplicas(store))
+                .toList();
+        Command command = new Command.GrowTo(groups);
+        if (!down.isEmpty()) {
+            var refusal = new Problem(
+                    Problem.Code.INVALID,
+                    "servers %s are down, are stopping or have a bad disk; mend, drain or remove them before adding groups"
+                            .formatted(down));
+            command = new Command.Refuse(refusal);
+        }
+        submit(command, "the cluster has " + groups + " groups", call);
     }
 
-    private void forceRejoin(
-            Layout layout, @Nullable Integer number, Map<Integer, Survey.Reply> replies, Answer<Object> answer) {
+    /** The directory may be among the groups that have stopped. So the ticket names the replicas, and each of those checks it. */
+    private void forceRejoin(Layout layout, @Nullable Integer number, Call call) {
+        Ticket ticket = call.confirmation.ticket();
+        if (ticket == null) {
+            Answer<Map<Integer, Survey.Reply>> surveyed = call.answer.after(replies -> refusing(
+                    call.answer,
+                    () -> call.confirmation
+                            .ask()
+                            .accept(control.client().drawTicket(outages(layout, number, replies)))));
+            survey.gather(layout, surveyed.on(control.loop()));
+            return;
+        }
+        if (control.client().hasExpired(ticket)) {
+            throw new Refusal(Problem.Code.UNAVAILABLE, "the order reached this gateway too late; see 'hawser status'");
+        }
+        for (Outage outage : ticket.outages()) {
+            if (layout.server(outage.server()) != null) {
+                courier.send(Mailbox.ofServer(outage.server()), new ToServer.ForceRejoin(outage));
+            }
+        }
+        List<Integer> forced =
+                ticket.outages().stream().map(Outage::group).distinct().toList();
+        call.answer.accept(new Order.Done("the running replicas of groups " + forced + " have been told to vote", 0));
+    }
+
+    private static List<Outage> outages(Layout layout, @Nullable Integer number, Map<Integer, Survey.Reply> replies) {
         List<GroupEntry> named = number == null ? layout.groups() : List.of(layout.group(number));
         List<SurveyedGroup> leaderless = named.stream()
                 .map(group -> new SurveyedGroup(group, replies))
-                .filter(group -> group.leader() == 0)
+                .filter(group -> !group.isLed())
                 .toList();
         Refusal.unless(
                 !leaderless.isEmpty(),
@@ -138,20 +176,26 @@ public final class Admin {
                     group.entry.holders(),
                     group.running());
         }
-        for (SurveyedGroup group : leaderless) {
-            for (int server : group.running()) {
-                var order = new ToServer.ForceRejoin(
-                        group.entry.number(), control.paths().runOf(server));
-                courier.send(Mailbox.ofServer(server), order);
-            }
-        }
-        List<Integer> forced =
-                leaderless.stream().map(group -> group.entry.number()).toList();
-        answer.accept(new Order.Done("the running replicas of groups " + forced + " have been told to vote"));
+        return leaderless.stream().flatMap(group -> group.outages().stream()).toList();
     }
 
-    private void submit(Command command, String result, Answer<Object> answer) {
-        control.client().submit(command, answer.after(directory -> answer.accept(new Order.Done(result))));
+    private void submit(Command command, String result, Call call) {
+        submit(command, directory -> result, call);
+    }
+
+    /** An order that has a ticket is refused only by way of the directory, as another gateway may hold a copy of it. */
+    private void submit(Command command, Function<Directory, String> result, Call call) {
+        if (command instanceof Command.Refuse refuse && call.confirmation.ticket() == null) {
+            call.answer.fail(refuse.problem());
+            return;
+        }
+        control.client()
+                .order(
+                        Orders.OPERATOR,
+                        command,
+                        call.confirmation,
+                        call.answer.after(directory ->
+                                call.answer.accept(new Order.Done(result.apply(directory), directory.version()))));
     }
 
     private static void refusing(Answer<?> answer, Runnable step) {

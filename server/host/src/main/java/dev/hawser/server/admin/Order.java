@@ -43,6 +43,10 @@ public record Order(
         return new Order(0, null, 0, backup, time, null, null);
     }
 
-    /** The result of every command but {@code status} and {@code shares}. */
-    public record Done(String message) {}
+    /**
+     * The result of every command but {@code status} and {@code shares}.
+     *
+     * @param directoryVersion a status with a lower version may not know of the order
+     */
+    public record Done(String message, long directoryVersion) {}
 }

@@ -6,6 +6,7 @@ import dev.hawser.server.admin.ClusterStatus.ReplicaState;
 import dev.hawser.server.admin.ClusterStatus.Role;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.placement.ReplicaReport;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -52,6 +54,20 @@ final class SurveyedGroup {
     List<Integer> running() {
         return entry.holders().stream()
                 .filter(server -> roleOf(server) != Role.DOWN && roleOf(server) != Role.STOPPED)
+                .toList();
+    }
+
+    /** Tells whether any replica knows of a leader, which may itself be out of this server's reach. */
+    boolean isLed() {
+        return running().stream()
+                .anyMatch(server ->
+                        Objects.requireNonNull(byServer.get(server)).status().leader() != 0);
+    }
+
+    /** Returns what an order to force the running replicas must name. */
+    List<Outage> outages() {
+        return running().stream()
+                .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
                 .toList();
     }
 

@@ -6,6 +6,8 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.meters.Meters;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -91,7 +93,8 @@ public final class LocalReplicas {
         } else if (unstartedOnDisk.remove(number) || holder) {
             running.put(number, new LocalReplica(control, host, services, meters, group, loopFor(group)));
         } else if (group.leaving().contains(control.self())) {
-            releasing.run(answer -> control.client().submit(new Command.Release(number, control.self()), answer));
+            var release = new Command.Release(number, control.self());
+            releasing.run(answer -> control.client().order(Orders.aboutServer(control.self()), release, answer));
         }
     }
 
@@ -131,11 +134,10 @@ public final class LocalReplicas {
         return group.isMoving() && !heldAtStart && (replica == null || !replica.hasVoted());
     }
 
-    public void forceRejoin(int group) {
-        LocalReplica replica = running.get(group);
+    public void forceRejoin(Outage outage) {
+        LocalReplica replica = running.get(outage.group());
         if (replica != null) {
-            LOG.warn("An operator forces this server's replica of group {} to vote", group);
-            replica.tell(ReplicaSupervisor::forceRejoin);
+            replica.tell(supervisor -> supervisor.forceRejoin(outage));
         }
     }
 

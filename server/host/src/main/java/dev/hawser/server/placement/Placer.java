@@ -6,6 +6,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Courier;
@@ -200,7 +201,7 @@ public final class Placer {
 
     private void submit(Command command) {
         submitting = true;
-        control.client().submit(command, Answer.of(directory -> submitting = false, problem -> {
+        control.client().order(Orders.PLANNER, command, Answer.of(directory -> submitting = false, problem -> {
             LOG.info("The directory did not take a step of placement, which will be planned anew: {}", problem);
             submitting = false;
             unsent.clear();

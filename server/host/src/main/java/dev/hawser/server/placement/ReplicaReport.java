@@ -1,6 +1,7 @@
 package dev.hawser.server.placement;
 
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.store.GroupReport;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * What one replica is doing. Group 0 has no store.
  *
  * @param overdueIndex an index that was committed so long ago that a replica which lacks it is far behind
+ * @param outage what an order to force the replica must name
  */
 public record ReplicaReport(
         int group,
         ReplicaStatus status,
         long overdueIndex,
+        Outage outage,
         @Nullable GroupReport store) {}

@@ -11,6 +11,7 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
@@ -44,6 +45,7 @@ final class ReplicaSupervisor {
     private long nextHandOverMicros;
     private long publishedAtMicros;
     private long cpuMicrosAtPublishing;
+    private long outageId;
     private int handOvers;
     private boolean stopping;
     private boolean closed;
@@ -61,12 +63,14 @@ final class ReplicaSupervisor {
         this.service = service;
         this.replica = replica;
         this.onStatus = onStatus;
+        outageId = loop.random().nextLong();
         nextHandOverMicros = loop.nowMicros();
         timer = loop.every(control.paths().silence().tickMicros(), this::tick);
     }
 
     ReplicaReport report(long overdueIndex) {
-        return new ReplicaReport(group, replica.status(), overdueIndex, service.report());
+        var outage = new Outage(control.self(), group, outageId, loop.nowMicros());
+        return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
     }
 
     void publishLoad(Placer placer) {
@@ -83,7 +87,17 @@ final class ReplicaSupervisor {
         }
     }
 
-    void forceRejoin() {
+    /** Obeys only while the replica is still in the very wait that the operator was shown, a few seconds ago. */
+    void forceRejoin(Outage meant) {
+        long ageMicros = loop.nowMicros() - meant.reportedAtMicros();
+        if (meant.id() != outageId
+                || ageMicros > 2 * control.paths().silence().patienceMicros()
+                || replica.status().leader() != 0) {
+            LOG.info("An order to force this server's replica of group {} is out of date, and is ignored", group);
+            return;
+        }
+        LOG.warn("An operator forces this server's replica of group {} to vote", group);
+        outageId++;
         replica.forceRejoin();
     }
 
@@ -129,6 +143,9 @@ final class ReplicaSupervisor {
     private void tick() {
         ReplicaStatus status = replica.status();
         onStatus.accept(status);
+        if (status.leader() != 0) {
+            outageId++;
+        }
         Directory directory = control.copy().latest();
         if (status.role() != Role.LEADER || directory == null) {
             if (!stopping) {

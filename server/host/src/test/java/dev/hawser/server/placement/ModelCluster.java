@@ -71,7 +71,7 @@ final class ModelCluster {
         state = new DirectoryState(Directory.founded(new Founding(1, members, 3, groupCount)), 0);
         List<String> names =
                 IntStream.range(0, shares).mapToObj(share -> "s/" + share).toList();
-        apply(new Command.CreateShares(names, 0, List.of()));
+        apply(new Command.CreateShares(names, List.of()));
         ids = names.stream()
                 .mapToInt(name -> Objects.requireNonNull(
                                 state.directory().shares().get(name))

@@ -4,7 +4,9 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.peers.Courier;
@@ -44,16 +46,24 @@ public final class Deletions {
     }
 
     /** Answers with a version that lacks the share. After a failure as unavailable, the deletion may still take place. */
-    public void delete(int id, Answer<Directory> answer) {
-        client.submit(new Command.BeginDelete(id), answer.after(directory -> {
-            ShareEntry share = directory.shares().get(id);
-            if (share == null) {
-                answer.accept(directory);
-            } else {
-                waiters.add(new Waiter(share, loop.nowMicros() + paths.silence().patienceMicros(), answer));
-                askGroup(share);
-            }
-        }));
+    public void delete(ShareEntry doomed, Confirmation confirmation, Answer<Directory> answer) {
+        int id = doomed.id();
+        client.order(
+                Orders.aboutShare(doomed.name()), new Command.BeginDelete(id), confirmation, answer.after(directory -> {
+                    ShareEntry share = directory.shares().get(id);
+                    if (share == null) {
+                        answer.accept(directory);
+                    } else {
+                        waiters.add(new Waiter(
+                                share, loop.nowMicros() + paths.silence().patienceMicros(), answer));
+                        askGroup(share);
+                    }
+                }));
+    }
+
+    /** Deletes nothing, as no share has the name, but makes earlier orders to create one lapse. */
+    public void deleteAbsent(String name, Confirmation confirmation, Answer<Directory> answer) {
+        client.order(Orders.aboutShare(name), new Command.Fence(0), confirmation, answer);
     }
 
     /** Takes a group's word that it has dropped the share. */

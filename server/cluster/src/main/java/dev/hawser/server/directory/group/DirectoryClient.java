@@ -8,8 +8,13 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.Outage;
+import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.directory.copy.DirectoryCopy;
+import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import java.util.ArrayList;
@@ -35,6 +40,7 @@ public final class DirectoryClient {
     private final Silence silence;
     private final Loop loop;
     private final Courier courier;
+    private final ClusterClock clock;
     private final DirectoryCopy copy;
     private final Map<Long, Pending> pending = new HashMap<>();
     private int pendingBytes;
@@ -43,7 +49,8 @@ public final class DirectoryClient {
     private long nextFenceBirth;
     private boolean fencing;
 
-    public DirectoryClient(Loop loop, Courier courier, DirectoryCopy copy, Silence silence) {
+    public DirectoryClient(Loop loop, Courier courier, ClusterClock clock, DirectoryCopy copy, Silence silence) {
+        this.clock = clock;
         this.silence = silence;
         this.loop = loop;
         this.courier = courier;
@@ -72,6 +79,42 @@ public final class DirectoryClient {
         pending.put(number, new Pending(command, bytes, loop.nowMicros() + silence.patienceMicros(), answer));
         pendingBytes += bytes;
         repeat(number);
+    }
+
+    /** Submits this server's own order, which it has based on its present copy. No copy of it takes effect after a later one on the subject. */
+    public void order(String subject, Command command, Answer<Directory> answer) {
+        submit(new Command.Ordered(drawTicket(List.of()), subject, command), answer);
+    }
+
+    /** Submits an order that has been confirmed. If its ticket has lapsed, it runs the other step in place of answering. */
+    public void submit(Command.Ordered order, Runnable ifLapsed, Answer<Directory> answer) {
+        submit(order, Answer.of(answer::accept, problem -> {
+            if (problem.equals(Orders.LAPSED)) {
+                ifLapsed.run();
+            } else {
+                answer.fail(problem);
+            }
+        }));
+    }
+
+    /** Submits somebody else's order if they have confirmed it, and otherwise asks them to, in place of answering. */
+    public void order(String subject, Command command, Confirmation confirmation, Answer<Directory> answer) {
+        Runnable ask = () -> refresh(answer.after(fresh -> confirmation.ask().accept(drawTicket(List.of()))));
+        Ticket ticket = confirmation.ticket();
+        if (ticket == null) {
+            ask.run();
+        } else {
+            submit(new Command.Ordered(ticket, subject, command), ask, answer);
+        }
+    }
+
+    /** Makes a ticket for an order that is based on this server's present copy. */
+    public Ticket drawTicket(List<Outage> outages) {
+        return new Ticket(loop.random().nextLong(), copy.version(), clock.now() + silence.patienceMicros(), outages);
+    }
+
+    public boolean hasExpired(Ticket ticket) {
+        return ticket.expiry() < clock.now();
     }
 
     /** Answers with a version that is at least as new as any that existed when this was called. */

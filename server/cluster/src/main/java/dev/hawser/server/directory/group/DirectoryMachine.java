@@ -91,6 +91,7 @@ public final class DirectoryMachine implements StateMachine {
         }
         try {
             next = command.applyTo(next);
+            refusal = command.refusalIn(next);
         } catch (Refusal refused) {
             refusal = refused.problem();
         }
@@ -139,7 +140,11 @@ public final class DirectoryMachine implements StateMachine {
                         proposal.server() == server && proposal.request().number() == request.number());
         if (leading && replica != null && !repeated && proposals.size() < MAX_PROPOSALS) {
             proposals.add(new Proposal(server, request));
-            replica.propose(request.command().encode());
+            Command command = request.command();
+            if (command instanceof Command.Ordered order && order.ticket().expiry() < clock.now()) {
+                command = new Command.Expire(order);
+            }
+            replica.propose(command.encode());
         }
     }
 

@@ -3,11 +3,14 @@ package dev.hawser.server.directory.group;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import java.util.List;
 import java.util.Objects;
@@ -35,54 +38,96 @@ public final class ShareFinder {
         }
     }
 
+    private record Search(List<Wanted> wanted, boolean partOfRestore) {
+        static Search of(List<String> asked) {
+            boolean partOfRestore =
+                    !asked.isEmpty() && asked.stream().allMatch(name -> name.startsWith(Provenance.RESTORING_PREFIX));
+            return new Search(
+                    asked.stream()
+                            .map(name -> partOfRestore ? Wanted.restoring(name) : new Wanted(name, 0))
+                            .toList(),
+                    partOfRestore);
+        }
+
+        /** It names all the shares, since each gateway that gets a copy of the order may lack others. */
+        Command creation() {
+            return new Command.CreateShares(
+                    wanted.stream().map(Wanted::name).toList(),
+                    partOfRestore ? wanted.stream().map(Wanted::generation).toList() : List.of());
+        }
+
+        List<ShareEntry> in(Directory directory, boolean create) {
+            directory.provenance().admit(partOfRestore);
+            return wanted.stream()
+                    .map(share -> usable(directory.shares().get(share.name), share.name, create))
+                    .toList();
+        }
+    }
+
     public ShareFinder(DirectoryCopy copy, DirectoryClient client) {
         this.copy = copy;
         this.client = client;
     }
 
-    public void find(List<String> asked, boolean create, Answer<List<ShareEntry>> answer) {
-        boolean partOfRestore =
-                !asked.isEmpty() && asked.stream().allMatch(name -> name.startsWith(Provenance.RESTORING_PREFIX));
-        List<Wanted> wanted = asked.stream()
-                .map(name -> partOfRestore ? Wanted.restoring(name) : new Wanted(name, 0))
-                .toList();
-        Directory known = copy.latest();
-        List<Wanted> missing = wanted.stream()
-                .filter(share -> !isUsable(copy.shares().get(share.name)))
-                .toList();
+    public void find(List<String> asked, Answer<List<ShareEntry>> answer) {
+        Search search = Search.of(asked);
+        if (isValid(search, false, answer)) {
+            withDirectoryFor(search, reading(answer, directory -> search.in(directory, false)));
+        }
+    }
+
+    /** Finds the shares, and creates those that are missing once that has been confirmed. */
+    public void create(List<String> asked, Confirmation confirmation, Answer<List<ShareEntry>> answer) {
+        Search search = Search.of(asked);
+        if (!isValid(search, true, answer)) {
+            return;
+        }
+        Answer<Directory> lookUp = reading(answer, directory -> search.in(directory, true));
+        Ticket ticket = confirmation.ticket();
+        if (ticket != null) {
+            client.submit(
+                    new Command.Ordered(ticket, Orders.NO_SUBJECT, search.creation()),
+                    () -> create(asked, confirmation.withoutTicket(), answer),
+                    lookUp);
+            return;
+        }
+        withDirectoryFor(search, answer.after(directory -> {
+            if (search.wanted.stream().anyMatch(share -> directory.shares().get(share.name) == null)) {
+                confirmation.ask().accept(client.drawTicket(List.of()));
+            } else {
+                lookUp.accept(directory);
+            }
+        }));
+    }
+
+    private boolean isValid(Search search, boolean create, Answer<?> answer) {
+        List<Wanted> missing = missing(search);
         try {
             missing.forEach(share -> Shares.checkName(share.name));
             Refusal.unless(
                     !create || missing.size() <= MAX_CREATED_AT_ONCE,
                     "one call creates at most %d shares",
                     MAX_CREATED_AT_ONCE);
+            return true;
         } catch (Refusal refusal) {
             answer.fail(refusal.problem());
-            return;
+            return false;
         }
-        Answer<Directory> lookUp = reading(answer, directory -> {
-            directory.provenance().admit(partOfRestore);
-            return wanted.stream()
-                    .map(share -> usable(directory.shares().get(share.name), share.name, create))
-                    .toList();
-        });
-        if (create && !missing.isEmpty()) {
-            var command = new Command.CreateShares(
-                    missing.stream().map(Wanted::name).toList(),
-                    copy.shares().highestId(),
-                    partOfRestore ? missing.stream().map(Wanted::generation).toList() : List.of());
-            client.submit(command, answer.after(directory -> {
-                if (wanted.stream().anyMatch(share -> directory.shares().get(share.name) == null)) {
-                    // A deletion came in between, and the copy now knows of it.
-                    find(asked, true, answer);
-                } else {
-                    lookUp.accept(directory);
-                }
-            }));
-        } else if (known != null && missing.isEmpty() && known.provenance().phase() == Provenance.Phase.SERVING) {
-            lookUp.accept(known);
+    }
+
+    private List<Wanted> missing(Search search) {
+        return search.wanted.stream()
+                .filter(share -> !isUsable(copy.shares().get(share.name)))
+                .toList();
+    }
+
+    /** Answers with this server's copy if that has all the shares, and otherwise with a fresh directory. */
+    private void withDirectoryFor(Search search, Answer<Directory> answer) {
+        Directory known = copy.latest();
+        if (known != null && missing(search).isEmpty() && known.provenance().phase() == Provenance.Phase.SERVING) {
+            answer.accept(known);
         } else {
-            client.refresh(lookUp);
+            client.refresh(answer);
         }
     }
 
@@ -138,9 +183,14 @@ public final class ShareFinder {
         if (share != null && !share.deleting()) {
             return share;
         }
-        throw create
+        if (!create) {
+            throw noSuchShare("'" + name + "'");
+        }
+        throw share != null
                 ? new Refusal(Problem.Code.UNAVAILABLE, "an earlier share '" + name + "' is still being deleted")
-                : noSuchShare("'" + name + "'");
+                : new Refusal(
+                        Problem.Code.NO_SUCH_SHARE,
+                        "the share '" + name + "' was deleted before it could be opened; create it again");
     }
 
     private static Refusal noSuchShare(String description) {

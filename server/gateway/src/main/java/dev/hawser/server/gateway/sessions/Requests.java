@@ -12,7 +12,10 @@ import dev.hawser.kernel.wire.ToGateway.Open;
 import dev.hawser.kernel.wire.ToGateway.Resolve;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
+import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.frames.FrameStream;
@@ -45,6 +48,9 @@ final class Requests {
     private final Loop loop;
     private final int maxOpenShares;
 
+    /** The access log has this order already, and needs no second line when it is confirmed. */
+    private ToGateway.@Nullable Order lastTicketed;
+
     Requests(
             Services services,
             Caller caller,
@@ -65,8 +71,10 @@ final class Requests {
     }
 
     void take(ToGateway message, int bytes) {
-        if (message instanceof Open open) {
-            open(open, bytes);
+        if (message instanceof ToGateway.Confirm confirm) {
+            take(confirm.order(), Ticket.decode(confirm.ticket()), bytes);
+        } else if (message instanceof ToGateway.Order order) {
+            take(order, null, bytes);
         } else if (message instanceof ToGateway.Reopen reopen) {
             reopen(reopen, bytes);
         } else if (message instanceof Resolve resolve) {
@@ -77,16 +85,36 @@ final class Requests {
             list(list, bytes + LARGE_REPLY_BYTES);
         } else if (message instanceof ToGateway.Locate locate) {
             locate(locate, bytes);
-        } else if (message instanceof ToGateway.Delete delete) {
-            delete(delete, bytes);
-        } else if (message instanceof Admin admin) {
-            admin(admin, bytes + LARGE_REPLY_BYTES);
         } else {
             throw new MalformedException("a session has only one hello");
         }
     }
 
-    private void open(Open open, int bytes) {
+    private void take(ToGateway.Order order, @Nullable Ticket ticket, int bytes) {
+        boolean isLogged = ticket != null && order.equals(lastTicketed);
+        if (order instanceof Open open) {
+            open(open, confirmation(order, open.request(), bytes, ticket), bytes);
+        } else if (order instanceof ToGateway.Delete delete) {
+            delete(delete, confirmation(order, delete.request(), bytes, ticket), isLogged, bytes);
+        } else if (order instanceof Admin admin) {
+            if (caller.identity().isAdmin() && !isLogged) {
+                services.accessLog().onAdminCommand(caller.identity(), address, admin.command(), admin.arguments());
+            }
+            int room = bytes + LARGE_REPLY_BYTES;
+            admin(admin, confirmation(order, admin.request(), room, ticket), room);
+        }
+    }
+
+    /** A ticket takes the place of the request's answer. */
+    private Confirmation confirmation(ToGateway.Order order, int request, int bytes, @Nullable Ticket ticket) {
+        Answer<Ticket> asking = answer(request, bytes, next -> {
+            lastTicketed = order;
+            caller.send(new ToProcess.Ticket(request, next.encode()));
+        });
+        return new Confirmation(ticket, asking.on(loop)::accept);
+    }
+
+    private void open(Open open, Confirmation confirmation, int bytes) {
         List<String> names = open.names();
         if (names.isEmpty() || names.size() > MAX_SHARES) {
             fail(open.request(), new Problem(Code.INVALID, "an open names from 1 to " + MAX_SHARES + " shares"));
@@ -99,7 +127,7 @@ final class Requests {
             Answer<List<ShareEntry>> found =
                     Answer.of(shares -> referrals.admit(shares, () -> joining.accept(shares)), joining::fail);
             if (open.create()) {
-                findOrCreate(names, found);
+                findOrCreate(names, confirmation, found);
             } else {
                 services.catalog().find(names, false, loop, found);
             }
@@ -128,12 +156,12 @@ final class Requests {
     }
 
     /** The shares that the identity may not create must exist already. They are never in a request to create, as one may be deleted meanwhile. */
-    private void findOrCreate(List<String> names, Answer<List<ShareEntry>> found) {
+    private void findOrCreate(List<String> names, Confirmation confirmation, Answer<List<ShareEntry>> found) {
         List<String> uncreatable = names.stream()
                 .filter(name -> !caller.identity().may(Right.WRITE, name))
                 .toList();
         if (uncreatable.isEmpty()) {
-            services.catalog().find(names, true, loop, found);
+            services.catalog().create(names, confirmation, loop, found);
             return;
         }
         List<String> creatable = names.stream()
@@ -144,7 +172,9 @@ final class Requests {
                         ? new Problem(Code.FORBIDDEN, "creating a share takes the write right on it: " + problem.text())
                         : problem);
         Runnable findAll = () -> services.catalog().find(names, false, loop, Answer.of(found::accept, onProblem));
-        Runnable create = () -> services.catalog().find(creatable, true, loop, found.after(created -> findAll.run()));
+        Runnable create = creatable.isEmpty()
+                ? findAll
+                : () -> services.catalog().create(creatable, confirmation, loop, found.after(created -> findAll.run()));
         services.catalog().find(uncreatable, false, loop, Answer.of(existing -> create.run(), onProblem));
     }
 
@@ -220,7 +250,7 @@ final class Requests {
         }
     }
 
-    private void delete(ToGateway.Delete delete, int bytes) {
+    private void delete(ToGateway.Delete delete, Confirmation confirmation, boolean isLogged, int bytes) {
         if (!admit(delete.request(), bytes, null)) {
             return;
         }
@@ -233,6 +263,10 @@ final class Requests {
                 frames.afterFrame(services.routes().clock().now(), reply);
             }
         });
+        if (delete.share() == 0) {
+            deleteAbsent(delete.absentName(), confirmation, done);
+            return;
+        }
         services.catalog().findByIds(List.of(delete.share()), loop, done.after(found -> {
             Problem forbidden = Rights.lackingOnFound(caller.identity(), Right.ADMIN, found);
             if (forbidden != null) {
@@ -241,21 +275,32 @@ final class Requests {
                 frames.tellOfDeleted(List.of(delete.share()), found);
                 done.accept(delete.share());
             } else {
-                services.accessLog()
-                        .onDeletion(caller.identity(), address, found.get(0).name());
-                services.catalog().delete(delete.share(), loop, done);
+                if (!isLogged) {
+                    services.accessLog()
+                            .onDeletion(caller.identity(), address, found.get(0).name());
+                }
+                services.catalog().delete(found.get(0), confirmation, loop, done);
             }
         }));
     }
 
-    private void admin(Admin admin, int bytes) {
+    /** Whoever could not have created the share has no order to call off. */
+    private void deleteAbsent(String name, Confirmation confirmation, Answer<Integer> done) {
+        if (name.length() <= Shares.MAX_NAME_BYTES && caller.identity().may(Right.WRITE, name)) {
+            services.catalog().deleteAbsent(name, confirmation, loop, done);
+        } else {
+            done.accept(0);
+        }
+    }
+
+    private void admin(Admin admin, Confirmation confirmation, int bytes) {
         Problem forbidden = caller.identity().isAdmin()
                 ? null
                 : new Problem(Code.FORBIDDEN, "an operator's command takes the admin right on every share");
         if (admit(admin.request(), bytes, forbidden)) {
             Answer<String> answer = answer(
                     admin.request(), bytes, result -> caller.send(new ToProcess.AdminReply(admin.request(), result)));
-            services.catalog().admin(admin.command(), admin.arguments(), loop, answer);
+            services.catalog().admin(admin.command(), admin.arguments(), confirmation, loop, answer);
         }
     }
 

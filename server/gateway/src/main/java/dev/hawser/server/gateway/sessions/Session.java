@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -139,11 +140,9 @@ final class Session implements Caller {
             nextToken = renew.token();
             renewNext();
         } else {
-            if (message instanceof ToGateway.Admin admin && identity.isAdmin()) {
-                services.accessLog().onAdminCommand(identity, address, admin.command(), admin.arguments());
-            }
+            Message asked = message instanceof ToGateway.Confirm confirm ? confirm.order() : message;
             ByteReader.require(
-                    !(shortcut && (message instanceof ToGateway.Open || message instanceof ToGateway.Reopen)),
+                    !(shortcut && (asked instanceof ToGateway.Open || asked instanceof ToGateway.Reopen)),
                     "a shortcut has only the shares of its hello");
             requests.take(message, bytes);
         }

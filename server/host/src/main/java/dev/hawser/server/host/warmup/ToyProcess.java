@@ -27,6 +27,7 @@ final class ToyProcess extends LocalProcess {
     private final long origin;
 
     private List<Integer> shares = List.of();
+    private ToGateway.Open open = new ToGateway.Open(1, List.of(), true);
     private long view;
     private long birth;
     private int commits;
@@ -55,7 +56,8 @@ final class ToyProcess extends LocalProcess {
     }
 
     void open(List<String> names) {
-        say(new ToGateway.Open(1, names, true));
+        open = new ToGateway.Open(1, names, true);
+        say(open);
     }
 
     /** Commits to one share and to all, and queues for a turn on a key that others want too. */
@@ -90,6 +92,8 @@ final class ToyProcess extends LocalProcess {
         for (ToProcess message : messages) {
             if (message instanceof ToProcess.Opened opened) {
                 shares = opened.shares().stream().sorted().toList();
+            } else if (message instanceof ToProcess.Ticket ticket) {
+                loop.execute(() -> say(new ToGateway.Confirm(ticket.ticket(), open)));
             } else if (message instanceof ToProcess.FrameEnd end) {
                 view = end.view();
             } else if (message instanceof ToProcess.AskReceipt) {

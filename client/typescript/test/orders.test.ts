@@ -1,0 +1,61 @@
+import { expect, test, vi } from 'vitest';
+import { encode, type ToGateway } from '../src/wire/to-gateway.js';
+import { ScriptedGateway } from './support/scripted-gateway.js';
+
+const TICKET = Uint8Array.of(7, 7, 7);
+const CREATE = { kind: 'open', request: 2, names: ['call'], create: true } as const;
+
+const hasSent = (gateway: ScriptedGateway, message: ToGateway) =>
+  gateway.packets.some((packet) => Buffer.from(packet).includes(Buffer.from(encode(message))));
+
+/** Lets a call's deadline pass, while the gateway stays alive. */
+async function outwait(gateway: ScriptedGateway, call: Promise<unknown>): Promise<unknown> {
+  let failure: unknown;
+  call.catch((error: unknown) => (failure = error));
+  while (!failure) {
+    await vi.advanceTimersByTimeAsync(100);
+    await gateway.pulse();
+  }
+  return failure;
+}
+
+test('an order is repeated with its ticket in a new session', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  hawser.create('call').catch(() => {});
+  await gateway.ticket(2, TICKET);
+
+  gateway.breakLink();
+  await gateway.welcome();
+
+  expect(hasSent(gateway, { kind: 'confirm', ticket: TICKET, order: CREATE })).toBe(true);
+});
+
+test('a creation whose caller has given up is not confirmed', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  await outwait(gateway, hawser.create('call'));
+
+  await gateway.ticket(2, TICKET);
+
+  expect(hasSent(gateway, { kind: 'confirm', ticket: TICKET, order: CREATE })).toBe(false);
+});
+
+test('a caller that gets no answer to a confirmed order is told that it may take effect', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const draining = hawser.admin('drain', { server: 3 });
+  await gateway.ticket(2, TICKET);
+
+  expect(String(await outwait(gateway, draining))).toContain('may have been carried out');
+});
+
+test('a repeated deletion leaves a new share of that name alone', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const first = hawser.delete('call');
+  await gateway.located(2, 8);
+  await outwait(gateway, first);
+
+  const repeat = hawser.delete('call').catch(String);
+  await gateway.located(4, 9);
+
+  expect(hasSent(gateway, { kind: 'delete', request: 5, share: 9 })).toBe(false);
+  expect(await repeat).toContain('new share');
+});

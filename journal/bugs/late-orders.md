@@ -1,0 +1,23 @@
+# An order takes effect after it was refused, or a second time
+
+Reports: K2, P4, P5, S10. Harm: lost data. State: fixed.
+
+**How it showed.** A gateway was paused with a request in its socket, and another answered the repeat. When the first woke, a refused `force-rejoin` lost a confirmed commit, a `remove` that had been taken back was carried out, and a deleted share came back.
+A repeat of a message between two servers did the same to `drain`, `move` and the planner's steps.
+
+**Cause.** Orders had no identity, and named no state that they were meant for. Whoever read one judged it by the state at that time.
+
+**Fix.** A gateway answers an order with a ticket, and the client repeats the order with it, so an old request in a socket does nothing. The ticket has a random id, the directory's version and an expiry.
+`Orders` judges it where the log is applied: a copy gets the remembered answer, refusals included, and an order lapses once another on its subject has been decided. A client that still waits then gets a new ticket.
+The planner's steps, and what servers say of themselves, have tickets too. The ticket of a force names each replica's present wait for a leader, and the replica checks that.
+A caller that gets no answer after confirming is told that the order may take effect. It can only if the directory's leader gets it within 5 s of the ticket, and never after a later order on its subject. So a `delete` that finds no share is now an order too.
+
+An open is no order. So for those 5 s, a deletion whose caller has timed out can still strike a share that somebody has just opened, with `open` or `create`.
+The checks of rights, and of how many shares a session has open, are still made by each gateway alone.
+
+**Cost.** An order takes one more round trip to the gateway and one more entry in the directory's log, and always makes a new version of the directory. Opening shares that exist costs nothing more.
+A `create` whose share is deleted before it could be opened now fails as unavailable, where it used to create the share a second time.
+The clients' protocol has `Ticket` and `Confirm`, and `Delete` has a name. The directory's log and checkpoint, and `ForceRejoin` between servers, have changed.
+
+**Test.** `LateOrdersTest`, all of whose stories failed before the fix, and `ForcingTest.aForceThatIsHeldUpForLongIsIgnored`, which did too. `OrdersTest` and `orders.test.ts` hold the rules. The simulation's echoes and stale servers now replay orders as well.
+The hostile clients now confirm their orders, or those would no longer reach the directory.

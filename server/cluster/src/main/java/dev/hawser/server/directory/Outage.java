@@ -1,0 +1,21 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+
+/**
+ * One replica's present wait for a leader, as it has reported it. An order to force the replica names this, so that a late copy cannot
+ * strike in another outage, or long after the operator looked.
+ *
+ * @param id changes when the replica restarts, hears a leader, or is forced
+ * @param reportedAtMicros by that replica's own clock
+ */
+public record Outage(int server, int group, long id, long reportedAtMicros) {
+    public void write(ByteWriter out) {
+        out.writeVarint(server).writeVarint(group).writeLong(id).writeLong(reportedAtMicros);
+    }
+
+    public static Outage read(ByteReader in) {
+        return new Outage(in.readInt(), in.readInt(), in.readLong(), in.readLong());
+    }
+}

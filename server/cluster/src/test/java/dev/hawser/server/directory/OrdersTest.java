@@ -1,0 +1,79 @@
+package dev.hawser.server.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.wire.Problem;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class OrdersTest {
+    private DirectoryState state = new DirectoryState(
+            Directory.founded(new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "")), 1, 2)), 0);
+    private long lastId;
+
+    @Test
+    void aCopyOfAnOrderGetsTheFirstAnswerEvenOnceItHasExpired() {
+        Command.Ordered order = order(Orders.OPERATOR, new Command.SetBalancing(false));
+        apply(order);
+
+        assertThat(apply(new Command.Expire(order))).isNull();
+    }
+
+    @Test
+    void anOrderThatOneLeaderFoundExpiredIsNotCarriedOutByTheNext() {
+        Command.Ordered order = order(Orders.OPERATOR, new Command.SetBalancing(false));
+
+        assertThat(apply(new Command.Expire(order))).isEqualTo(Orders.LAPSED);
+        assertThat(apply(order)).isEqualTo(Orders.LAPSED);
+        assertThat(state.layout().balancing()).isTrue();
+    }
+
+    @Test
+    void aStepOfThePlannerGivesWayToAnOperatorButNotTheOtherWayRound() {
+        Command.Ordered command = order(Orders.OPERATOR, new Command.SetBalancing(false));
+        apply(order(Orders.PLANNER, new Command.Prefer(1, 1)));
+        Command.Ordered step = order(Orders.PLANNER, new Command.GrowTo(3));
+
+        assertThat(apply(command)).isNull();
+        assertThat(apply(step)).isEqualTo(Orders.LAPSED);
+    }
+
+    @Test
+    void anOrderThatIsOlderThanTheMemoryIsNeitherCarriedOutNorSaidToHaveFailed() {
+        Command.Ordered order = order(Orders.OPERATOR, new Command.SetBalancing(false));
+        apply(order);
+        apply(order(Orders.OPERATOR, new Command.SetBalancing(true)));
+        fillTheMemory();
+
+        assertThat(apply(order)).extracting(Problem::code).isEqualTo(Problem.Code.UNAVAILABLE);
+        assertThat(state.layout().balancing()).isTrue();
+    }
+
+    @Test
+    void aCreationThatWaitedBehindThousandsOfOthersGetsANewTicket() {
+        Command.Ordered order = order(Orders.NO_SUBJECT, new Command.CreateShares(List.of("yard"), List.of()));
+        fillTheMemory();
+
+        assertThat(apply(order)).isEqualTo(Orders.LAPSED);
+    }
+
+    private void fillTheMemory() {
+        for (int i = 0; i <= Orders.REMEMBERED; i++) {
+            apply(order(Orders.NO_SUBJECT, new Command.Fence(0)));
+        }
+    }
+
+    private Command.Ordered order(String subject, Command command) {
+        return new Command.Ordered(new Ticket(++lastId, state.directory().version(), 0, List.of()), subject, command);
+    }
+
+    private @Nullable Problem apply(Command command) {
+        try {
+            state = command.applyTo(state);
+            return command.refusalIn(state);
+        } catch (Refusal refusal) {
+            return refusal.problem();
+        }
+    }
+}
