@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContentionTest extends ClientStory {
     private static final Claim READS_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.READ);
@@ -121,6 +122,24 @@ class ContentionTest extends ClientStory {
         gateway.send(entry(BERTH, 103, move, settle(move), put("slot", "full")), end(103));
 
         assertThat(submitted().snapshot()).isEqualTo(103);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/turn-waits-for-a-frame.md", withExceptions = AssertionError.class)
+    void aTurnThatADoubtHoldsBackDoesNotWaitForTheBeat() {
+        TxId move = foreign(1);
+        rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        gateway.send(
+                entry(BERTH, 101, move, doubt(move, "slot")), entry(YARD, 102, move, put("slot", "empty")), end(102));
+
+        gateway.send(grantOf(asked()));
+        loop.passMillis(10);
+
+        assertThat(gateway.takeAll(ToGateway.Hurry.class).size()
+                        + gateway.takeAll(ToGateway.AskTurn.class).size())
+                .as("requests that bring a frame")
+                .isPositive();
     }
 
     @Test

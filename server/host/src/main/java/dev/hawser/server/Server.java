@@ -94,7 +94,8 @@ public final class Server {
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         settings.requireInOrder();
         Member self = settings.self();
-        heap = new Heap(settings.heapBytes(), self.gateway());
+        heap = new Heap(
+                settings.heapBytes(), self.gateway(), settings.replication().heapBytesPerReplica());
         loop = world.loop("control");
         Loop chores = diskWatch.watch(world.loop("disk-chores"));
         clock = new ClusterClock(loop::nowMicros);
@@ -151,6 +152,7 @@ public final class Server {
                         paths,
                         catalog,
                         authenticator,
+                        heap,
                         world.meters(),
                         world.loop("hub"),
                         lanes)
@@ -332,7 +334,7 @@ public final class Server {
                 LOG.warn("Memory is short: {}", report.describe(control.self()));
             }
         }
-        heap.setClusterFull(heapLevel == Heap.Level.FULL || control.paths().isAnyFull());
+        heap.setClusterLevel(control.paths().fullestHeap(heapLevel));
     }
 
     private boolean isDiskWorking() {

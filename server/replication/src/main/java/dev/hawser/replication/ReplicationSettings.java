@@ -42,6 +42,11 @@ public record ReplicationSettings(
         return defaults().withSizes(8 << 10, 512).withCheckpointsAfter(16 << 10, 100);
     }
 
+    /** Returns how much of the heap a replica sets aside for the places of its log, however empty that is. */
+    public long heapBytesPerReplica() {
+        return 25L * checkpointEntries;
+    }
+
     /** Returns how often a replica looks at its timers. */
     public long tickMicros() {
         return heartbeatMicros / 2;

@@ -15,6 +15,11 @@ public interface StateMachine {
         return 0;
     }
 
+    /** Returns how much of the heap its log may take. It is checkpointed sooner if that is less than the settings allow. */
+    default long roomForLog() {
+        return Long.MAX_VALUE;
+    }
+
     /** Freezes the state cheaply. The checkpoint is then read on another loop while commands go on being applied. */
     Checkpoint checkpoint();
 

@@ -12,6 +12,7 @@ public final class Probes {
     private long latest;
     private final long[] roundTripsMicros = new long[3];
     private long answered;
+    private long latestAnswered;
 
     /** When the latest probe that has been answered was sent, or else the first. */
     private @Nullable Moment heardAsOf;
@@ -27,11 +28,17 @@ public final class Probes {
         return heardAsOf == null || heardAsOf.microsUntil(now) <= micros;
     }
 
-    long latest() {
+    public long latest() {
         return latest;
     }
 
+    /** Tells whether the gateway has read all that was sent in its session before the probe after this one. */
+    public boolean isAnyAnsweredAfter(long number) {
+        return latestAnswered > number;
+    }
+
     void onAnswered(long number, long nowMicros) {
+        latestAnswered = Math.max(latestAnswered, number);
         Moment sent = sentAt(number);
         if (sent != null) {
             heardAsOf = sent;

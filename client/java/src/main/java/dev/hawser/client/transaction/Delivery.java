@@ -29,6 +29,10 @@ final class Delivery {
     private @Nullable Throwable thrown;
     private long sentMicros;
     private long resendAtMicros;
+
+    /** The last probe before the latest copy, or -1 once that copy has been answered. */
+    private long probeBeforeCopy;
+
     private long commitTime;
 
     Delivery(Calls calls, Call call, Attempts attempts) {
@@ -117,11 +121,17 @@ final class Delivery {
     }
 
     void resendSoon() {
+        probeBeforeCopy = -1;
         resendAtMicros = calls.loop.nowMicros() + calls.tuning.resendAfterRefusalMicros();
     }
 
     void resendIfDue(long nowMicros) {
-        if (nowMicros >= resendAtMicros && calls.canResend()) {
+        if (nowMicros < resendAtMicros) {
+            return;
+        } else if (!calls.connection.probes().isAnyAnsweredAfter(probeBeforeCopy)) {
+            // The copy may still be on its way up a slow link, where another would only queue behind it.
+            resendAtMicros = nowMicros + calls.tuning.resendMicros();
+        } else if (calls.canResend()) {
             resend();
         }
     }
@@ -179,6 +189,7 @@ final class Delivery {
     private void sendCopy(long nowMicros) {
         byte[] message = Objects.requireNonNull(submission).message;
         resendAtMicros = nowMicros + calls.tuning.resendMicros() + message.length;
+        probeBeforeCopy = calls.connection.probes().latest();
         attempts.beforeSendingCopy();
         calls.shortcuts.send(call.id, message);
     }

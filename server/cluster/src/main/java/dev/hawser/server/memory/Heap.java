@@ -2,9 +2,14 @@ package dev.hawser.server.memory;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 
 /**
- * How much of one server's heap is taken by data, and whether the cluster's data may still grow. Any thread may use it.
+ * The account of one server's heap. Any thread may use it.
+ *
+ * <p>What must be kept is counted as <em>data</em>: objects, the gateway's copies of them, and <em>history</em>, which is the outcomes and
+ * deletes that replicas must remember for a time. As data grows, ever more work is refused. What may be dropped, such as logs and the tails
+ * of feeds, gets a fixed part of the heap, however many replicas share that.
  *
  * <p>Data is counted, and not read off the collector. What a collector reports includes garbage that it has not got round
  * to, so it would refuse writes that fit, and go on refusing after a delete.
@@ -15,50 +20,101 @@ public final class Heap {
     /** The rest is for tails, work in progress, the writes that are under way, and the collector. */
     private static final int FULL_PERCENT = 50;
 
-    /** How full a heap is. */
+    /** Every write leaves history, so that goes on growing in a full heap. It may take this much, and more while the objects leave room. */
+    private static final int HISTORY_PERCENT = 10;
+
+    /** Deletes and resolves leave history too. They go on for this much longer than other writes. */
+    private static final int RESERVE_PERCENT = 5;
+
+    /** A gateway's copies, the old ones for slow links included, may take the data up to this. */
+    private static final int COPIES_PERCENT = 70;
+
+    private static final int LOGS_PERCENT = 8;
+    private static final int FEEDS_PERCENT = 6;
+
+    /** How full a heap is. Each level refuses all that the one before does. */
     public enum Level {
         ROOMY,
         NEARLY_FULL,
-        FULL
+        /** Writes that would grow the objects are refused. */
+        FULL,
+        /** All writes but deletes are refused, until some history has expired. */
+        OVERFULL,
+        /** Only admins may still delete and resolve. */
+        EXHAUSTED;
+
+        public boolean isAtLeast(Level other) {
+            return compareTo(other) >= 0;
+        }
     }
 
-    /** What an operator is told. */
-    public record Report(long dataBytes, long heapBytes) {
+    /** What one replica must keep. */
+    public record Use(long objectBytes, long historyBytes) {}
+
+    /**
+     * What an operator is told.
+     *
+     * @param historyBytes the part of the data that is history
+     * @param copyBytes the part of the data that is copies of other servers' shares, which the gateway bounds by itself
+     */
+    public record Report(long dataBytes, long historyBytes, long copyBytes, long heapBytes) {
         public Level level() {
-            long percent = percent();
-            if (percent >= FULL_PERCENT) {
+            long lastingPercent = percentOf(dataBytes - historyBytes - copyBytes);
+            long excessPercent = percentOf(historyBytes) - HISTORY_PERCENT - Math.max(0, FULL_PERCENT - lastingPercent);
+            if (excessPercent >= 0) {
+                return excessPercent >= RESERVE_PERCENT ? Level.EXHAUSTED : Level.OVERFULL;
+            } else if (percentOf(dataBytes) >= FULL_PERCENT) {
                 return Level.FULL;
             }
-            return percent >= WARN_PERCENT ? Level.NEARLY_FULL : Level.ROOMY;
+            return percentOf(dataBytes) >= WARN_PERCENT ? Level.NEARLY_FULL : Level.ROOMY;
         }
 
         /** Says what is wrong with a server whose heap is not roomy, and what to do. */
         public String describe(int server) {
-            String consequence = level() == Level.FULL
-                    ? "so writes that would grow the data are refused"
-                    : "and from %d%% writes that would grow the data will be refused".formatted(FULL_PERCENT);
-            return "data takes %d%% of the heap of server %d (%d of %d MB), %s. Delete some, raise 'memory', or add servers"
-                    .formatted(percent(), server, dataBytes >> 20, heapBytes >> 20, consequence);
+            String consequence = switch (level()) {
+                case ROOMY, NEARLY_FULL ->
+                    "and from %d%% writes that would grow the data will be refused".formatted(FULL_PERCENT);
+                case FULL -> "so writes that would grow the data are refused";
+                case OVERFULL, EXHAUSTED -> "so all writes but deletes are refused";
+            };
+            String history = percentOf(historyBytes) < HISTORY_PERCENT
+                    ? ""
+                    : " %d MB of it are recent outcomes and deletes, which expire by themselves while all groups are up."
+                            .formatted(historyBytes >> 20);
+            return "data takes %d%% of the heap of server %d (%d of %d MB), %s.%s Delete some, raise 'memory', or add servers"
+                    .formatted(percentOf(dataBytes), server, dataBytes >> 20, heapBytes >> 20, consequence, history);
         }
 
-        private long percent() {
-            return 100 * dataBytes / heapBytes;
+        private long percentOf(long bytes) {
+            return 100 * bytes / heapBytes;
         }
     }
 
     private final long heapBytes;
     private final boolean hasGateway;
-    private final Map<Integer, Long> bytesByReplica = new ConcurrentHashMap<>();
+    private final long bytesPerReplica;
+    private final Map<Integer, Use> useByReplica = new ConcurrentHashMap<>();
     private volatile long gatewayBytes;
-    private volatile boolean clusterFull;
+    private volatile Level clusterLevel = Level.ROOMY;
 
-    public Heap(long heapBytes, boolean hasGateway) {
+    /** Makes the account of a heap in which even an empty replica takes so many bytes. */
+    public Heap(long heapBytes, boolean hasGateway, long bytesPerReplica) {
         this.heapBytes = heapBytes;
         this.hasGateway = hasGateway;
+        this.bytesPerReplica = bytesPerReplica;
     }
 
-    public void noteReplica(int group, long bytes) {
-        bytesByReplica.put(group, bytes);
+    /** Returns an account that never runs short. */
+    public static Heap boundless() {
+        return new Heap(Long.MAX_VALUE, false, 0);
+    }
+
+    public void noteReplica(int group, Use use) {
+        useByReplica.put(group, use);
+    }
+
+    public void forgetReplica(int group) {
+        useByReplica.remove(group);
     }
 
     public void noteGateway(long bytes) {
@@ -67,23 +123,61 @@ public final class Heap {
 
     /**
      * Adds up the data. Reads must go on however full the server is, and a read makes the gateway copy a share. So room
-     * for a copy of all that the replicas hold counts as taken. So does room for their logs, which grow to half the size
-     * of their data between checkpoints.
+     * for a copy of all the replicas' objects counts as taken.
      */
     public Report report() {
-        long storeBytes =
-                bytesByReplica.values().stream().mapToLong(Long::longValue).sum();
-        long logBytes = storeBytes / 2;
-        long copyBytes = hasGateway ? Math.max(storeBytes, gatewayBytes) : 0;
-        return new Report(storeBytes + logBytes + copyBytes, heapBytes);
+        long objectBytes = sum(Use::objectBytes);
+        long ownCopyBytes = hasGateway ? objectBytes : 0;
+        long otherCopyBytes = hasGateway ? Math.max(0, gatewayBytes - objectBytes) : 0;
+        return new Report(
+                replicaBytes() + ownCopyBytes + otherCopyBytes,
+                withLog(sum(Use::historyBytes)),
+                otherCopyBytes,
+                heapBytes);
     }
 
-    /** Tells whether the heap of any running server is full. Any gateway may hold any share, so then no group may grow. */
+    /** Returns how much the gateway's copies of shares may take. However full the heap is, the replicas' own shares fit. */
+    public long roomForCopies() {
+        return Math.max(part(COPIES_PERCENT) - replicaBytes(), sum(Use::objectBytes) + sum(Use::historyBytes));
+    }
+
+    /** Returns how long each replica's log may grow, unless its data is so large that a longer one has been counted. */
+    public long roomForEachLog() {
+        return part(LOGS_PERCENT) / Math.max(1, useByReplica.size());
+    }
+
+    /** Returns how much of its feed each replica may keep. */
+    public long roomForEachFeed() {
+        return part(FEEDS_PERCENT) / Math.max(1, useByReplica.size());
+    }
+
+    /** Returns the level of the fullest running server. Any gateway may hold any share, so that holds for all groups. */
+    public Level clusterLevel() {
+        return clusterLevel;
+    }
+
     public boolean isClusterFull() {
-        return clusterFull;
+        return clusterLevel.isAtLeast(Level.FULL);
     }
 
-    public void setClusterFull(boolean full) {
-        clusterFull = full;
+    public void setClusterLevel(Level level) {
+        clusterLevel = level;
+    }
+
+    private long replicaBytes() {
+        return withLog(sum(Use::objectBytes) + sum(Use::historyBytes)) + bytesPerReplica * useByReplica.size();
+    }
+
+    /** A log grows to half the size of its replica's state between checkpoints. */
+    private static long withLog(long bytes) {
+        return bytes + bytes / 2;
+    }
+
+    private long sum(ToLongFunction<Use> bytes) {
+        return useByReplica.values().stream().mapToLong(bytes).sum();
+    }
+
+    private long part(int percent) {
+        return heapBytes / 100 * percent;
     }
 }

@@ -257,11 +257,12 @@ public final class Paths implements Mesh {
         return loads;
     }
 
-    /** Tells whether any server that is up has no room in its heap for more data. */
-    public boolean isAnyFull() {
+    /** Returns the highest level of the heap of any server that is up, and at least the given one. */
+    public Heap.Level fullestHeap(Heap.Level least) {
         return peers.keySet().stream()
                 .map(this::ifUp)
-                .anyMatch(heard -> heard != null && heard.heartbeat().heap() == Heap.Level.FULL);
+                .map(heard -> heard == null ? least : heard.heartbeat().heap())
+                .reduce(least, (one, other) -> one.isAtLeast(other) ? one : other);
     }
 
     /** Tells whether the server is up, and its heap is far from full. */

@@ -24,6 +24,9 @@ public final class ShareObjects {
     /** A collector gives a large array whole regions of the heap, and may waste as much again. */
     private static final int LARGE_OBJECT_BYTES = 128 << 10;
 
+    /** The first write after a freeze copies the nodes of the tree that lead to its key. */
+    private static final int COPIED_BYTES_PER_WRITE = 256;
+
     /** The tree keeps the time of each key's last write. */
     private final TreeEditor<byte[]> objects = new TreeEditor<>();
 
@@ -34,6 +37,8 @@ public final class ShareObjects {
     private long horizon;
     private int largestBytes;
     private long heldBytes;
+    private long deleteBytes;
+    private long releasedBytes;
 
     /** Returns about how much of the heap an object takes in a share, or 0 for none. */
     public static long heldBytes(Key key, byte @Nullable [] object) {
@@ -43,9 +48,24 @@ public final class ShareObjects {
         return HELD_BYTES_PER_ENTRY + key.length() + (object.length > LARGE_OBJECT_BYTES ? 2L : 1L) * object.length;
     }
 
+    /** Returns about how much of the heap a delete takes for as long as it is remembered. */
+    private static long heldBytesOfDelete(Key key) {
+        return HELD_BYTES_PER_ENTRY + key.length();
+    }
+
+    /** Returns about how much of the heap it has let go of so far. A frozen copy keeps alive what it had of that. */
+    public long releasedBytes() {
+        return releasedBytes;
+    }
+
     /** Returns about how much of the heap its objects and remembered deletes take. */
     public long heldBytes() {
         return heldBytes;
+    }
+
+    /** Returns the part of {@link #heldBytes()} that the remembered deletes take. */
+    public long deleteBytes() {
+        return deleteBytes;
     }
 
     public byte @Nullable [] objectAt(Key key) {
@@ -86,7 +106,7 @@ public final class ShareObjects {
         if (change instanceof Change.Delete) {
             byte[] removed = objects.remove(key);
             if (removed != null) {
-                heldBytes -= heldBytes(key, removed);
+                release(heldBytes(key, removed));
                 rememberDelete(key, time);
             }
             return removed != null;
@@ -96,7 +116,7 @@ public final class ShareObjects {
             if (before == null) {
                 forgetDelete(key);
             }
-            heldBytes -= heldBytes(key, before);
+            release(heldBytes(key, before));
             return counted(key, Objects.requireNonNull(change.applyTo(before)));
         });
         return true;
@@ -140,7 +160,7 @@ public final class ShareObjects {
     /** Takes a chunk of a later copy of the same share, whose objects and deletes replace what is here under their keys. */
     public void overlay(ByteReader chunk) {
         read(chunk, key -> {
-            heldBytes -= heldBytes(key, objects.remove(key));
+            release(heldBytes(key, objects.remove(key)));
             forgetDelete(key);
         });
     }
@@ -166,14 +186,21 @@ public final class ShareObjects {
         return object;
     }
 
+    private void release(long bytes) {
+        heldBytes -= bytes;
+        releasedBytes += bytes + COPIED_BYTES_PER_WRITE;
+    }
+
     private void rememberDelete(Key key, long time) {
-        heldBytes += HELD_BYTES_PER_ENTRY + key.length();
+        heldBytes += heldBytesOfDelete(key);
+        deleteBytes += heldBytesOfDelete(key);
         deletes.put(key, time, true);
     }
 
     private void forgetDelete(Key key) {
         if (deletes.remove(key) != null) {
-            heldBytes -= HELD_BYTES_PER_ENTRY + key.length();
+            release(heldBytesOfDelete(key));
+            deleteBytes -= heldBytesOfDelete(key);
         }
     }
 }

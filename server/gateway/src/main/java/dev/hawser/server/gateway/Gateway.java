@@ -7,11 +7,13 @@ import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.gateway.affinity.Loads;
+import dev.hawser.server.gateway.frames.OldCopies;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.sessions.Lane;
 import dev.hawser.server.gateway.sessions.Reception;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
@@ -37,12 +39,13 @@ public final class Gateway {
             Paths paths,
             Catalog catalog,
             Authenticator authenticator,
+            Heap heap,
             Meters meters,
             Loop hubLoop,
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
         this.loads = new Loads(paths.self(), settings.affinity(), hubLoop::nowMicros, paths.silence());
-        this.hub = new Hub(settings, hubLoop, clock, paths, catalog);
+        this.hub = new Hub(settings, hubLoop, clock, paths, catalog, heap);
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(
                 settings,
@@ -55,6 +58,8 @@ public final class Gateway {
                 hub,
                 reception,
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                new OldCopies(() -> roomForOldCopies(settings, heap)),
+                heap,
                 new AtomicLong(),
                 loads);
         for (Loop loop : laneLoops) {
@@ -123,6 +128,12 @@ public final class Gateway {
             report = report.thenApplyAsync(soFar -> soFar.plus(lane.report()), lane.loop());
         }
         return report;
+    }
+
+    /** Old copies get what the present ones leave, but some room however full the heap is. */
+    private long roomForOldCopies(GatewaySettings settings, Heap heap) {
+        long mostBytes = settings.oldCopiesBytes();
+        return Math.max(mostBytes / 4, Math.min(mostBytes, heap.roomForCopies() - hub.baseBytes()));
     }
 
     private GatewayReport reportOnHub() {

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  * @param tailMicros how long a share's commits are kept one by one, before they are folded into its base
  * @param tailBytes how many bytes of them are kept for each share, apart from the very latest
  * @param tailBudgetBytes how many bytes the shares that are over that size keep between them, however recent
+ * @param oldCopiesBytes how many bytes of what has been overwritten the frames on slow links may keep alive between them
  * @param deleteRetentionMicros how long deletes are remembered, and so how far behind a process may be and still get
  *     the net change and not a fresh copy
  * @param idleShareMicros how long the copy of a share is kept after its last session has gone
@@ -26,6 +27,7 @@ public record GatewaySettings(
         long tailMicros,
         int tailBytes,
         long tailBudgetBytes,
+        long oldCopiesBytes,
         long deleteRetentionMicros,
         long idleShareMicros,
         long turnMicros,
@@ -39,6 +41,7 @@ public record GatewaySettings(
             Micros.ofMillis(20),
             Micros.ofSeconds(10),
             2 << 20,
+            1L << 30,
             1L << 30,
             Micros.ofSeconds(60),
             Micros.ofSeconds(60),
@@ -55,6 +58,10 @@ public record GatewaySettings(
 
     public GatewaySettings withTailBudget(long bytes) {
         return with(draft -> draft.tailBudgetBytes = bytes);
+    }
+
+    public GatewaySettings withOldCopies(long bytes) {
+        return with(draft -> draft.oldCopiesBytes = bytes);
     }
 
     public GatewaySettings withTail(long micros, int bytes) {
@@ -106,6 +113,7 @@ public record GatewaySettings(
         long tailMicros = tailMicros();
         int tailBytes = tailBytes();
         long tailBudgetBytes = tailBudgetBytes();
+        long oldCopiesBytes = oldCopiesBytes();
         long deleteRetentionMicros = deleteRetentionMicros();
         long idleShareMicros = idleShareMicros();
         long turnMicros = turnMicros();
@@ -121,6 +129,7 @@ public record GatewaySettings(
                     tailMicros,
                     tailBytes,
                     tailBudgetBytes,
+                    oldCopiesBytes,
                     deleteRetentionMicros,
                     idleShareMicros,
                     turnMicros,

@@ -22,6 +22,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Paths;
@@ -51,6 +52,7 @@ final class Scene implements Mesh {
     final ScriptedLeader first = new ScriptedLeader(this, 1);
     final ScriptedLeader second = new ScriptedLeader(this, 2);
     final List<ScriptedLeader> leaders = new ArrayList<>(List.of(first, second));
+    final Heap heap = Heap.boundless();
     final Gateway gateway;
 
     /** Gives the delay of each copy of a message between servers that arrives. */
@@ -65,7 +67,8 @@ final class Scene implements Mesh {
 
     Scene(GatewaySettings settings) {
         clock.witness(START);
-        gateway = new Gateway(settings, clock, paths, catalog, this::authenticate, Meters.NONE, loop, List.of(loop));
+        gateway = new Gateway(
+                settings, clock, paths, catalog, this::authenticate, heap, Meters.NONE, loop, List.of(loop));
         gateway.start();
         settle();
     }

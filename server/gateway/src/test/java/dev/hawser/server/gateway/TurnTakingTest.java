@@ -14,6 +14,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.LeaveTurn;
 import dev.hawser.server.peers.ToGroup.QueueForTurn;
 import dev.hawser.server.peers.ToLane;
@@ -21,6 +22,7 @@ import dev.hawser.server.peers.Vote;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnTakingTest {
     private static final long LEASE_MICROS = Micros.ofSeconds(1);
@@ -41,6 +43,30 @@ class TurnTakingTest {
         assertThat(writer.packets).hasSize(1);
         assertThat(writer.packets.get(0))
                 .hasExactlyElementsOfTypes(ToProcess.FramePart.class, ToProcess.FrameEnd.class, TurnGranted.class);
+    }
+
+    @Test
+    void aGrantThatWaitsWhileTheHubCopiesAShareAgainLeavesWithTheCopyAndNotOnTheNextBeat() {
+        var slowBeat = new Scene(GatewaySettings.DEFAULT.withBeat(Micros.ofSeconds(60)));
+        ScriptedProcess writer = slowBeat.process(slowBeat.yard);
+        slowBeat.network = message -> List.of();
+        slowBeat.first.commit(slowBeat.yard, Scene.set("missed", 1));
+        slowBeat.network = message -> List.of(0L);
+        slowBeat.first.forgetFeed();
+        slowBeat.first.servingCopies = false;
+        slowBeat.runMillis(500);
+        TxId id = ask(writer, slowBeat.newId(0), slowBeat.yard);
+        ready(slowBeat.first, id, slowBeat.first.commit(slowBeat.yard, Scene.set("k", 5)));
+        assertThat(writer.take(TurnGranted.class)).isEmpty();
+
+        slowBeat.first.servingCopies = true;
+        slowBeat.first.take(ToGroup.AskCopy.class);
+        while (slowBeat.first.take(ToGroup.AskCopy.class).isEmpty()) {
+            assertThat(writer.take(TurnGranted.class)).isEmpty();
+            slowBeat.runMillis(1);
+        }
+
+        assertThat(writer.take(TurnGranted.class)).hasSize(1);
     }
 
     @Test
@@ -221,6 +247,25 @@ class TurnTakingTest {
 
         assertThat(claimRank(process, scene.newId(0), 1)).isEqualTo(trusted);
         assertThat(claimRank(process, scene.newId(0), trusted + 1_000_000)).isEqualTo(trusted + 1_000_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/old-ranks-are-cut.md", withExceptions = AssertionError.class)
+    void aRankOfOverFiveMinutesIsBelievedOnlyOfASessionThatHasWaitedWithItAndOnlyUntilItsTurn() {
+        TxId first = scene.newId(0);
+        long earned = claimRank(process, first, 1);
+        assertThat(earned).isEqualTo(scene.clock.now() - TRUSTED_MICROS);
+        scene.runMillis(100);
+        process.say(new ToGateway.EndTurn(first));
+
+        assertThat(claimRank(scene.process(yard), scene.newId(0), earned)).isGreaterThan(earned);
+        TxId heir = scene.newId(0);
+        assertThat(claimRank(process, heir, 1)).isEqualTo(earned);
+        assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
+
+        ready(scene.first, heir, 0);
+        process.say(new ToGateway.EndTurn(heir));
+        assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
     }
 
     /** Asks for a turn at a rank, and returns the rank that the leader hears. */

@@ -85,6 +85,11 @@ final class RoundTimer implements StateMachine {
     }
 
     @Override
+    public long roomForLog() {
+        return machine.roomForLog();
+    }
+
+    @Override
     public long droppedBytes() {
         return machine.droppedBytes();
     }

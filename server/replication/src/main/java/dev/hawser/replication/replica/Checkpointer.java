@@ -206,7 +206,7 @@ final class Checkpointer {
     }
 
     private long thresholdBytes() {
-        return Math.max(context.settings.checkpointLogBytes(), newest.sizeBytes() / 2);
+        return Math.max(Math.min(context.settings.checkpointLogBytes(), machine.roomForLog()), newest.sizeBytes() / 2);
     }
 
     private double drawFraction() {

@@ -86,6 +86,7 @@ public final class StoreGroup {
     /** Starts serving, in the same pass of the loop as the replica was given the {@link #machine}. */
     public void start(Replica started) {
         replica = started;
+        context.heap().noteReplica(context.group(), state.heapUse());
         context.courier().open(Mailbox.Kind.GROUP, context.group(), ToGroup::read, (server, message) -> {
             if (leader != null) {
                 leader.handle(server, message);
@@ -139,7 +140,7 @@ public final class StoreGroup {
         if (tidying != null) {
             tidying.cancel();
         }
-        context.heap().noteReplica(context.group(), 0);
+        context.heap().forgetReplica(context.group());
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
 
@@ -152,7 +153,9 @@ public final class StoreGroup {
     private void countData() {
         if (context.nowMicros() >= countDataAtMicros) {
             countDataAtMicros = context.nowMicros() + context.paths().silence().tickMicros();
-            context.heap().noteReplica(context.group(), state.heldBytes());
+            context.heap().noteReplica(context.group(), state.heapUse());
+            tail.limitTo((int)
+                    Math.min(context.settings().feedTailBytes(), context.heap().roomForEachFeed()));
         }
     }
 
@@ -187,6 +190,11 @@ public final class StoreGroup {
             if (leader != null) {
                 leader.onApplied(result);
             }
+        }
+
+        @Override
+        public long roomForLog() {
+            return context.heap().roomForEachLog();
         }
 
         @Override

@@ -32,7 +32,7 @@ public final class LoneServer implements Mesh, Roster {
                 this,
                 StoreSettings.DEFAULT,
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
-                new Heap(Long.MAX_VALUE, false),
+                Heap.boundless(),
                 new Trace(loop, Meters.NONE));
     }
 

@@ -72,6 +72,7 @@ final class ServerTunings {
                 .withAffinity(
                         new AffinitySettings(anyTime(dice), dice.between(0, 100) / 100.0, dice.oneOf(0, 1, 1_000)))
                 .withTailBudget(dice.scaled(1, 1 << 30))
+                .withOldCopies(dice.scaled(1 << 10, 1 << 30))
                 .withTurns(anyTime(dice), anyTime(dice))
                 .withRetentions(anyTime(dice), anyTime(dice));
     }

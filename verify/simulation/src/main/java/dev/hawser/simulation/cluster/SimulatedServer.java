@@ -97,6 +97,11 @@ public final class SimulatedServer {
         return Objects.requireNonNull(running).report();
     }
 
+    /** Returns how much the running server keeps alive, at the least. A real one would die if that passed its heap. */
+    public long liveBytes() {
+        return LiveBytes.from(Objects.requireNonNull(running));
+    }
+
     /** Takes effect at the next start. */
     public void setClockRate(double clockRate) {
         this.clockRate = clockRate;

@@ -18,7 +18,7 @@ final class SimulatedLoop implements Loop {
     private final String name;
     private final Dice dice;
     private final RandomGenerator random;
-    private final int lagMicros;
+    private int lagMicros;
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final Runnable wake = this::wake;
     private boolean wakeIsDue;
@@ -60,6 +60,10 @@ final class SimulatedLoop implements Loop {
 
     void stall(long micros) {
         stalledUntilMicros = Math.max(stalledUntilMicros, timeline.nowMicros() + micros);
+    }
+
+    void slowDownTo(int micros) {
+        lagMicros = Math.max(lagMicros, micros);
     }
 
     void resume() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Trouble ends when its cause does. Thirty processes go on starting calls whatever happens: in one group, across two, and on a hot
@@ -119,6 +120,24 @@ class BackToNormalTest {
 
         assertNoStallSince(first);
         assertNormalSoon();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/planned-changes-on-busy-cores.md", withExceptions = AssertionError.class)
+    void aNewStoreThatIsShortOfProcessorTimeIsGivenNoLeadThatFailsCalls() {
+        int first = calls.size();
+        SimulatedServer added = story.cluster.addServer(true, false);
+        added.start();
+        story.cluster.awaitReady();
+        added.process().starve(12_000);
+        admin("drain", Order.forServer(story.leaderOf("share0").id()));
+
+        story.passMillis(40_000);
+
+        assertThat(calls.subList(first, calls.size()).stream()
+                        .filter(call -> call.outcome != null && !(call.outcome instanceof Outcome.Committed))
+                        .count())
+                .isZero();
     }
 
     @Test

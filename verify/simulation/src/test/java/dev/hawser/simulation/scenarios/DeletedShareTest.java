@@ -319,12 +319,12 @@ class DeletedShareTest {
         assertThat(failureOf(operator.hawser().locateAsync("none"))).isInstanceOf(NoSuchShareException.class);
     }
 
-    /** Returns, for each server, the bytes of its data and how many shares its replicas and its hub hold. */
+    /** Returns, for each server, the bytes of its data without the outcomes that it must remember, and how many shares its replicas and its hub hold. */
     private List<Long> holdings() {
         List<Long> holdings = new ArrayList<>();
         for (SimulatedServer server : story.cluster.servers()) {
             ServerReport report = story.await(server.report());
-            holdings.add(report.heap().dataBytes());
+            holdings.add(report.heap().dataBytes() - report.heap().historyBytes());
             holdings.add(report.gateway() == null ? 0L : report.gateway().sharesHeld());
             holdings.add(report.replicas().stream()
                     .mapToLong(replica ->

@@ -2,11 +2,15 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Outcome;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each story a crowd fights over hot objects, and somebody who is at a disadvantage joins in. */
 class NobodyStarvesTest {
@@ -61,6 +65,23 @@ class NobodyStarvesTest {
 
         assertThat(outsider.mostAttempts()).isEqualTo(2);
         assertThat(crowd.longestWaitMillis()).isLessThan(bodyMillis + 150);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/slow-writers-run-out-of-time.md", withExceptions = AssertionError.class)
+    void aBodyOfSeveralSecondsCommitsWithoutSayingThatItIsLong() {
+        startStorm();
+        Writer planner = outsider.all.get(0);
+
+        var call = planner.client
+                .hawser()
+                .runAsync(TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(30)), tx -> {
+                    planner.rewrite(tx, "share0", "hot");
+                    planner.thinkMillis(3_000);
+                });
+
+        assertThat(story.cluster.await(call, Micros.ofSeconds(40), "the call ends"))
+                .isInstanceOf(Outcome.Committed.class);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One round of the queue for an object takes several deadlines, so most calls run out of time. Their processes try again. */
 class SlowHandoffsTest {
@@ -40,6 +41,24 @@ class SlowHandoffsTest {
         awaitRounds(ROUNDS);
 
         assertEvenlyServed();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/new-connection-starves.md", withExceptions = AssertionError.class)
+    void aScriptThatConnectsAnewForEachTryIsServedToo() {
+        startTrying(0);
+
+        int served = 0;
+        while (crowd.commits() < ROUNDS * CROWD) {
+            var script = new Writer(story, story.shares);
+            story.cluster.links().lengthen(script.client.name(), Micros.ofMillis(40));
+            story.passMillis(1_000);
+            var call = script.client.hawser().runAsync(HASTY, tx -> script.rewrite(tx, "share0", "hot"));
+            served += story.await(call) instanceof Outcome.Committed ? 1 : 0;
+            script.client.hawser().close();
+        }
+
+        assertThat(served).as("its commits in %d rounds", ROUNDS).isPositive();
     }
 
     private void startTrying(int pauseMillis) {

@@ -259,6 +259,10 @@ public final class Commits {
                 sendOrRefuse(flight);
             } else if (nowMicros >= flight.denyAtMicros) {
                 deny(flight);
+            } else if (flight.awaitsAnyOf(routes::isUnreachable)) {
+                // Its room is needed for the other groups. The process sends it again for as long as it wants the
+                // verdict.
+                forget(flight);
             } else {
                 flight.requests.forEach(request -> request.repeatIfDue(routes, nowMicros));
             }

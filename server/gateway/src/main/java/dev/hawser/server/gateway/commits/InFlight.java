@@ -9,6 +9,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Tally;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that has been admitted and has no verdict yet. */
@@ -61,6 +62,10 @@ final class InFlight {
             }
         }
         return null;
+    }
+
+    boolean awaitsAnyOf(IntPredicate someGroups) {
+        return requests.stream().anyMatch(request -> request.awaited && someGroups.test(request.group));
     }
 
     void noteDenial(Denial another) {

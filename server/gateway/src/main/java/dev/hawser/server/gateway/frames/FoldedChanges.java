@@ -23,6 +23,9 @@ final class FoldedChanges {
 
     private static final int BYTES_PER_WORK = 256;
 
+    /** An entry of the map, its list, and the records of a change. */
+    private static final int HELD_BYTES_PER_KEY = 160;
+
     private final ByteReader log;
     private ByteReader entry = new ByteReader(Fields.NONE);
     private final TreeMap<Key, List<Change>> byKey = new TreeMap<>();
@@ -49,6 +52,11 @@ final class FoldedChanges {
     /** Returns about how large the folded changes are. */
     long bytes() {
         return bytes;
+    }
+
+    /** Returns at most about how much of the heap they take. */
+    long heldBytes() {
+        return bytes + (long) HELD_BYTES_PER_KEY * byKey.size();
     }
 
     /** Returns the lowest key that has not been taken. */

@@ -1,15 +1,18 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.Entries;
 import dev.hawser.server.gateway.hub.ShareWindow;
+import dev.hawser.server.gateway.hub.Turnover;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +25,17 @@ final class Frame {
     static final int SECTION_OVERHEAD_BYTES = 12;
     private static final int END_BYTES = 96;
 
+    /** A frame's rate is worked out as if it had begun this much earlier, so that a first burst does not outrank a frame that is half done. */
+    private static final long HANDICAP_MICROS = Micros.ofSeconds(5);
+
     private final long view;
     private final Deque<Piece> pieces = new ArrayDeque<>();
+
+    /** For each of the pieces, the window that it keeps alive. */
+    private final Deque<Turnover.Version> versions = new ArrayDeque<>();
+
+    private long baseBytes;
+    private long sentBytes;
     private @Nullable Section unsent;
     private long tailBytes;
     private boolean begun;
@@ -42,25 +54,28 @@ final class Frame {
             Entries entries = window.tail().through(view);
             if (oldView == Capture.NO_COPY || oldView < window.base().horizon()) {
                 counts.freshCopies++;
-                frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), entries));
+                frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), entries), window);
             } else if (oldView < window.baseTime()) {
                 counts.netChanges++;
-                frame.addBase(NetChangePiece.since(oldView, source.share(), window.base(), entries));
+                frame.addBase(NetChangePiece.since(oldView, source.share(), window.base(), entries), window);
             } else {
-                frame.addTail(source.share(), entries.after(oldView), counts);
+                frame.addTail(source.share(), entries.after(oldView), window, counts);
             }
         }
         return frame;
     }
 
-    private void addBase(NetChangePiece piece) {
+    private void addBase(NetChangePiece piece, ShareWindow window) {
         pieces.add(piece);
+        versions.add(window.version());
+        baseBytes += window.version().bytes();
         bulky = true;
     }
 
-    private void addTail(int share, Entries entries, Counts counts) {
+    private void addTail(int share, Entries entries, ShareWindow window, Counts counts) {
         if (!entries.isEmpty()) {
             pieces.add(new TailPiece(share, entries, counts));
+            versions.add(window.version());
             tailBytes += entries.byteCount() + SECTION_OVERHEAD_BYTES;
         }
     }
@@ -78,6 +93,15 @@ final class Frame {
         return bulky;
     }
 
+    /** Says what it keeps alive, and how much longer it is expected to, given how long it has been under way. */
+    OldCopies.Claim claim(long session, long ageMicros) {
+        long ownBytes = (pieces.isEmpty() ? 0 : pieces.element().ownBytes())
+                + (unsent == null ? 0 : unsent.data().array().length);
+        double bytesPerMicro = (sentBytes + 1.0) / (ageMicros + HANDICAP_MICROS);
+        long leftBytes = Math.max(1, baseBytes + tailBytes - sentBytes);
+        return new OldCopies.Claim(session, List.copyOf(versions), ownBytes, leftBytes / bytesPerMicro);
+    }
+
     /** Writes the next part, and tells whether that was the last. */
     boolean writePart(Outlet outlet) {
         int partBytes = outlet.partBytes();
@@ -90,6 +114,7 @@ final class Frame {
             }
         }
         begun = true;
+        sentBytes += partBytes - room.bytes;
         return isEmpty();
     }
 
@@ -106,6 +131,7 @@ final class Frame {
         Section section = piece.next(room);
         if (piece.isDone()) {
             pieces.remove();
+            versions.remove();
         }
         return section;
     }

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.server.directory.ShareEntry;
@@ -54,6 +55,7 @@ public final class FrameStream {
     private boolean stirred;
     private long probeUnderWay;
     private int lostGroups;
+    private long noRoomCount;
 
     /**
      * Starts with shares of which the process has a copy at the view, and takes over the holds on them.
@@ -227,6 +229,25 @@ public final class FrameStream {
     public boolean isBehindOutside(int group, long time) {
         return Arrays.stream(open.shares())
                 .anyMatch(share -> share.group() != group && share.tap().closed() < time);
+    }
+
+    /** Returns why there will be no more frames, if the hub has no room for one of the open shares, or else null. */
+    public @Nullable Problem lackOfRoom() {
+        long count = routes.hub().noRoomCount();
+        if (count == noRoomCount) {
+            return null;
+        }
+        noRoomCount = count;
+        return Arrays.stream(open.shares())
+                .filter(share -> share.tap().lacksRoom())
+                .findFirst()
+                .map(OpenShare::lackOfRoom)
+                .orElse(null);
+    }
+
+    /** Says what the frame that is under way keeps alive, or returns null if there is none. */
+    public OldCopies.@Nullable Claim claim(long session) {
+        return writer.claim(session);
     }
 
     /** Without a beat, this is what retries a frame that could not be made. */

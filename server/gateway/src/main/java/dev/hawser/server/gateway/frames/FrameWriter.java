@@ -12,6 +12,7 @@ final class FrameWriter {
     private final Outlet outlet;
     private final Consumer<Frame> onWritten;
     private @Nullable Frame underWay;
+    private long beganMicros;
     private boolean stepPosted;
 
     FrameWriter(Loop loop, Pacer pacer, Outlet outlet, Consumer<Frame> onWritten) {
@@ -31,6 +32,11 @@ final class FrameWriter {
 
     void begin(Frame frame) {
         underWay = frame;
+        beganMicros = loop.nowMicros();
+    }
+
+    OldCopies.@Nullable Claim claim(long session) {
+        return underWay == null ? null : underWay.claim(session, loop.nowMicros() - beganMicros);
     }
 
     void goOn() {

@@ -166,6 +166,8 @@ final class Joins {
                 // The process asks again, and by then the directory may have a new share of that name.
                 return new Problem(
                         Problem.Code.UNAVAILABLE, "the share '" + share.entry().name() + "' is being deleted");
+            } else if (share.tap().lacksRoom()) {
+                return share.lackOfRoom();
             }
         }
         long waitedMicros = routes.loop().nowMicros() - join.askedAtMicros;

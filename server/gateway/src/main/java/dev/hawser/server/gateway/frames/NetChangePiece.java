@@ -77,6 +77,11 @@ final class NetChangePiece implements Piece {
         return done;
     }
 
+    @Override
+    public long ownBytes() {
+        return later.heldBytes();
+    }
+
     /** The base's deletes go first, as a later change may bring the key back. Its objects and the later changes then go in key order. */
     private boolean writeNextKey(ByteWriter out) {
         if (hasDeletes) {

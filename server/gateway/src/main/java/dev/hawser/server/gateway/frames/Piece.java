@@ -15,6 +15,9 @@ interface Piece {
 
     boolean isDone();
 
+    /** Returns about how much of the heap it takes, apart from the window that it was made of. */
+    long ownBytes();
+
     /** What is left of one part of a frame. A net change may pick a few keys out of millions, so work is rationed as well as bytes. */
     final class Room {
         /** The unit is to look at one key of a base. All of it takes about a millisecond. */

@@ -58,4 +58,9 @@ final class TailPiece implements Piece {
     public boolean isDone() {
         return netChange != null ? netChange.isDone() : rest.isEmpty();
     }
+
+    @Override
+    public long ownBytes() {
+        return folding != null ? folding.heldBytes() : netChange != null ? netChange.ownBytes() : 0;
+    }
 }

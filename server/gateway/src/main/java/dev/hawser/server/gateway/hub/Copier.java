@@ -21,14 +21,28 @@ final class Copier {
 
     private final Loop loop;
     private final Consumer<ToGroup> leader;
+    private final CopyRoom room;
     private final Consumer<HeldShare> onLoaded;
+    private final Consumer<HeldShare> onNoRoom;
     private final Deque<HeldShare> waiting = new ArrayDeque<>();
     private final List<Pull> pulls = new ArrayList<>();
 
-    Copier(Loop loop, Consumer<ToGroup> leader, Consumer<HeldShare> onLoaded) {
+    Copier(
+            Loop loop,
+            Consumer<ToGroup> leader,
+            CopyRoom room,
+            Consumer<HeldShare> onLoaded,
+            Consumer<HeldShare> onNoRoom) {
         this.loop = loop;
         this.leader = leader;
+        this.room = room;
         this.onLoaded = onLoaded;
+        this.onNoRoom = onNoRoom;
+    }
+
+    /** Returns about how much of the heap the copies take that have come in part. */
+    long heldBytes() {
+        return pulls.stream().mapToLong(pull -> pull.objects.heldBytes()).sum();
     }
 
     /** A share that is resuming needs little, and views wait for it, so it does not queue. */
@@ -119,7 +133,15 @@ final class Copier {
             index = chunk.index();
             nextChunk++;
             waitedTicks = 0;
+            long bytesBefore = objects.heldBytes();
             objects.load(chunk.data().reader());
+            room.add(objects.heldBytes() - bytesBefore);
+            if (objects.heldBytes() > 0 && room.isOverdrawn()) {
+                room.add(-objects.heldBytes());
+                onNoRoom.accept(share);
+                startMore();
+                return;
+            }
             if (!chunk.last()) {
                 ask();
                 return;

@@ -48,11 +48,14 @@ final class FollowedGroup {
          */
         void follow(ShareTap tap, Seal seal, @Nullable HeldShare whole);
 
-        /** Hears that a share which has moved has a window again. */
+        /** Hears that a share which has moved, or had to be copied anew, has a window again. */
         void onResumed(ShareTap tap);
 
         /** Hears that a tap has been marked as deleted. */
         void onDeleted();
+
+        /** Hears that a tap has been marked as having no room. */
+        void onNoRoom();
     }
 
     private final Silence silence;
@@ -80,6 +83,7 @@ final class FollowedGroup {
             Loop loop,
             GroupProgress progress,
             TailFolder folder,
+            CopyRoom room,
             Consumer<ToGroup> leader,
             Owner owner,
             Silence silence) {
@@ -90,7 +94,7 @@ final class FollowedGroup {
         this.folder = folder;
         this.cursor = new FeedCursor(leader, loop.random().nextLong(1L << 62));
         this.loop = loop;
-        this.copier = new Copier(loop, leader, this::onLoaded);
+        this.copier = new Copier(loop, leader, room, this::onLoaded, this::onNoRoom);
         this.policy = new TailPolicy(settings, silence.tickMicros());
     }
 
@@ -178,10 +182,12 @@ final class FollowedGroup {
     }
 
     private void load(ShareTap tap) {
+        tap.setLacksRoom(false);
         var share = new HeldShare(tap, cursor.index());
         HeldShare replaced = shares.put(tap.share(), share);
         if (replaced != null) {
             replaced.discard();
+            share.isAwaitedAgain = true;
         }
         if (cursor.isStarted()) {
             copier.pull(share);
@@ -321,15 +327,36 @@ final class FollowedGroup {
         }
         unclosed.removeIf(share -> share.isDiscarded() || !share.hasUnclosed());
         if (!settling.isEmpty()) {
-            settling.removeIf(share -> share.isDiscarded() || share.publish(closedTimeOf(share)));
+            settling.removeIf(share -> share.isDiscarded() || goLive(share));
         }
         progress.close(closed);
     }
 
     private void onLoaded(HeldShare share) {
-        if (!share.publish(closedTimeOf(share))) {
+        if (!goLive(share)) {
             settling.add(share);
         }
+    }
+
+    /** Shows lanes a share that has been copied, if its closed time allows that, and tells whether it did. */
+    private boolean goLive(HeldShare share) {
+        boolean isLive = share.publish(closedTimeOf(share));
+        if (isLive && share.isAwaitedAgain) {
+            owner.onResumed(share.tap());
+        }
+        return isLive;
+    }
+
+    /** Its sessions let go of it, and a sweep then drops it, or tries again if they have come back. */
+    private void onNoRoom(HeldShare share) {
+        share.discard();
+        share.tap().setLacksRoom(true);
+        owner.onNoRoom();
+    }
+
+    /** Returns about how much of the heap the copies take that have come in part. */
+    long arrivingBytes() {
+        return copier.heldBytes();
     }
 
     private long closedTimeOf(HeldShare share) {
@@ -351,9 +378,9 @@ final class FollowedGroup {
      * Does the periodic work.
      *
      * @param limitBytes the size at which a tail is cut however young it is
-     * @param keepIdleMicros how long the copy of a share stays after its last session has gone
+     * @param isShortOfMemory whether copies that nobody uses, and deletes, are dropped at once
      */
-    void tick(int limitBytes, long keepIdleMicros) {
+    void tick(int limitBytes, boolean isShortOfMemory) {
         ticks++;
         policy.tick(closed.lowest());
         if (!isInUse()) {
@@ -365,7 +392,7 @@ final class FollowedGroup {
         List<HeldShare> due = shares.values().stream()
                 .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > limitBytes)
                 .toList();
-        due.forEach(share -> sweep(share, limitBytes, keepIdleMicros));
+        due.forEach(share -> sweep(share, limitBytes, isShortOfMemory));
         stopIfUnused();
     }
 
@@ -378,15 +405,19 @@ final class FollowedGroup {
         }
     }
 
-    private void sweep(HeldShare share, int limitBytes, long keepIdleMicros) {
+    private void sweep(HeldShare share, int limitBytes, boolean isShortOfMemory) {
+        long keepIdleMicros = isShortOfMemory || share.tap().lacksRoom() ? 0 : settings.idleShareMicros();
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = silence.microsOf(SWEEP_TICKS) * share.idleSweeps;
         if ((idleMicros > keepIdleMicros || share.tap().isDeleted()) && dropIfUnheld(share)) {
             return;
         }
         if (share.isLive()) {
-            long deletesThrough = closed.lowest() - settings.deleteRetentionMicros();
+            long deletesThrough = closed.lowest() - (isShortOfMemory ? 0 : settings.deleteRetentionMicros());
+            folder.finishIfOvertaken(share, limitBytes);
             folder.fold(share, policy.foldThrough(share.tail(), limitBytes), deletesThrough);
+        } else if (share.tap().lacksRoom()) {
+            load(share.tap());
         } else if (isOverfull(share)) {
             // The copy is so late that a newer one is cheaper than the entries that it would need.
             load(share.tap());

@@ -26,6 +26,7 @@ final class HeldShare {
     private ShareTap tap;
     private long firstIndex;
     private final Tail tail = new Tail();
+    private final Turnover turnover = new Turnover();
 
     /** Entries above the closed time. The group parks whatever holds that back for two seconds, which bounds them. */
     private final PriorityQueue<FedEntry> unclosed = new PriorityQueue<>();
@@ -36,11 +37,13 @@ final class HeldShare {
     private long copyIndex;
     private long baseTime;
     private @Nullable ShareCopy base;
+    private long frozenBytes;
+    private long releasedBeforeFreeze;
     private boolean resuming;
     private boolean discarded;
 
-    /** Whether it waits for the folder, or is being folded. */
-    boolean folding;
+    /** Whether it replaces an earlier copy, so that frames may be waiting for it. */
+    boolean isAwaitedAgain;
 
     int idleSweeps;
 
@@ -152,7 +155,7 @@ final class HeldShare {
     /** Shows lanes all that has been added, unless the share is not live yet. Tells whether it is. */
     boolean publish(long closed) {
         if (base == null && objects != null && closed >= baseTime) {
-            base = objects.freeze();
+            freeze();
         }
         if (base != null) {
             publishWith(base);
@@ -163,8 +166,18 @@ final class HeldShare {
     private void publishWith(ShareCopy frozen) {
         if (!discarded && !resuming) {
             Entries entries = tail.entries();
-            tap.publish(new ShareWindow(frozen, baseTime, entries, entries.isEmpty() ? baseTime : entries.lastTime()));
+            turnover.advanceTo(releasedBeforeFreeze + tail.releasedBytes());
+            var version = new Turnover.Version(turnover, turnover.mark(), frozenBytes + tail.heldBytes());
+            long lastTime = entries.isEmpty() ? baseTime : entries.lastTime();
+            tap.publish(new ShareWindow(frozen, baseTime, entries, lastTime, version));
         }
+    }
+
+    private ShareCopy freeze() {
+        frozenBytes = objects().heldBytes();
+        releasedBeforeFreeze = objects().releasedBytes();
+        base = objects().freeze();
+        return base;
     }
 
     /** Returns the base's objects, for the folder. Lanes see nothing of its work until {@link #folded}. */
@@ -178,8 +191,7 @@ final class HeldShare {
             baseTime = entries.lastTime();
             tail.dropFirst(entries.count());
         }
-        base = objects().freeze();
-        publishWith(base);
+        publishWith(freeze());
     }
 
     Entries tail() {
@@ -206,6 +218,7 @@ final class HeldShare {
 
     void discard() {
         discarded = true;
+        turnover.advanceTo(Long.MAX_VALUE);
         tap.publish(null);
     }
 

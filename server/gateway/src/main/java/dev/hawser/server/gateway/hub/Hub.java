@@ -5,6 +5,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
@@ -54,6 +55,7 @@ public final class Hub {
     private final Paths paths;
     private final Catalog catalog;
     private final TailFolder folder;
+    private final CopyRoom room;
     private final Map<Integer, GroupProgress> progressByGroup = new ConcurrentHashMap<>();
     private final Map<Integer, ShareTap> taps = new ConcurrentHashMap<>();
     private final Map<Integer, FollowedGroup> groups = new TreeMap<>();
@@ -61,6 +63,7 @@ public final class Hub {
     private final AtomicLong round = new AtomicLong();
     private final AtomicLong deletionCount = new AtomicLong();
     private Runnable onLoss = () -> {};
+    private final AtomicLong noRoomCount = new AtomicLong();
     private long firstRound;
     private long ticks;
     private boolean heardSinceTick;
@@ -71,7 +74,7 @@ public final class Hub {
     /** What the hub holds. */
     public record Holdings(int shares, long tailBytes, List<GroupProgress> groupsInUse) {}
 
-    public Hub(GatewaySettings settings, Loop loop, ClusterClock clock, Paths paths, Catalog catalog) {
+    public Hub(GatewaySettings settings, Loop loop, ClusterClock clock, Paths paths, Catalog catalog, Heap heap) {
         this.settings = settings;
         this.loop = loop;
         this.courier = new Courier(paths, loop, clock);
@@ -79,6 +82,7 @@ public final class Hub {
         this.paths = paths;
         this.catalog = catalog;
         this.folder = new TailFolder(loop);
+        this.room = new CopyRoom(heap);
     }
 
     /**
@@ -121,7 +125,7 @@ public final class Hub {
         });
     }
 
-    /** Tells the listener, on the loop, of each share whose tap has got a successor, and again when that has a window. */
+    /** Tells the listener, on the loop, of each share whose tap has got a successor, and of each that has a window again. */
     public void onMove(Loop listening, IntConsumer listener) {
         moveListeners.add(share -> listening.execute(() -> listener.accept(share)));
     }
@@ -155,6 +159,11 @@ public final class Hub {
     /** Returns a number that rises after each tap that is marked as deleted, so that sessions need not keep looking at theirs. */
     public long deletionCount() {
         return deletionCount.get();
+    }
+
+    /** Returns a number that likewise rises after each tap that is marked as lacking room. */
+    public long noRoomCount() {
+        return noRoomCount.get();
     }
 
     /** Returns a time that some group has logged lately. */
@@ -251,7 +260,7 @@ public final class Hub {
         // A full heap here would stop the data from growing everywhere, which copies that nobody uses are not worth.
         boolean isShortOfMemory = paths.isUp(courier.self()) && !paths.isRoomy(courier.self());
         for (FollowedGroup group : List.copyOf(groups.values())) {
-            group.tick(tailLimitBytes, isShortOfMemory ? 0 : settings.idleShareMicros());
+            group.tick(tailLimitBytes, isShortOfMemory);
             if (group.progress().isFeedStalled()) {
                 giveUpMovedShares(group);
             }
@@ -266,6 +275,10 @@ public final class Hub {
                 .flatMap(group -> group.shares().stream())
                 .mapToLong(HeldShare::baseBytes)
                 .sum();
+        room.recount(baseBytes
+                + groups.values().stream()
+                        .mapToLong(FollowedGroup::arrivingBytes)
+                        .sum());
     }
 
     /** Returns the groups that may wait for their turn. There are none after a tick without answers, as this server may be cut off. */
@@ -320,7 +333,7 @@ public final class Hub {
         if (group == null) {
             Consumer<ToGroup> leader = message -> send(number, message);
             group = new FollowedGroup(
-                    settings, loop, progress(number), folder, leader, new GroupOwner(), paths.silence());
+                    settings, loop, progress(number), folder, room, leader, new GroupOwner(), paths.silence());
             groups.put(number, group);
         }
         return group;
@@ -348,6 +361,11 @@ public final class Hub {
         @Override
         public void onDeleted() {
             deletionCount.incrementAndGet();
+        }
+
+        @Override
+        public void onNoRoom() {
+            noRoomCount.incrementAndGet();
         }
 
         @Override

@@ -28,6 +28,7 @@ public final class ShareTap {
 
     private volatile @Nullable ShareWindow window;
     private volatile long deletedAt = GroupProgress.UNKNOWN;
+    private volatile boolean lacksRoom;
 
     ShareTap(int share, GroupProgress progress, int move) {
         this(share, progress, move, 0, new AtomicInteger());
@@ -111,6 +112,15 @@ public final class ShareTap {
 
     void markDeleted(long time) {
         deletedAt = time;
+    }
+
+    /** Tells whether the hub has given up copying the share for now, because the copy does not fit into the heap. */
+    public boolean lacksRoom() {
+        return lacksRoom;
+    }
+
+    void setLacksRoom(boolean lacks) {
+        lacksRoom = lacks;
     }
 
     /** Undoes one {@link Hub#hold}. */

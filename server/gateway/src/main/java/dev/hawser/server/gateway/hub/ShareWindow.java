@@ -7,5 +7,6 @@ import dev.hawser.server.shares.ShareCopy;
  *
  * @param baseTime the base is the share as of this time, and the tail has the entries after it
  * @param lastTime the time of the newest entry, or else the base's
+ * @param version tells how much of the heap it comes to take for whoever keeps it
  */
-public record ShareWindow(ShareCopy base, long baseTime, Entries tail, long lastTime) {}
+public record ShareWindow(ShareCopy base, long baseTime, Entries tail, long lastTime, Turnover.Version version) {}

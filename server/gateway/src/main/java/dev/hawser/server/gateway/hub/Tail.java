@@ -17,6 +17,7 @@ final class Tail {
     private int[] offsets = new int[1];
     private int from;
     private int to;
+    private long releasedBytes;
 
     void append(long time, Slice entry) {
         invariant(from == to || time >= times[to - 1], "an entry at %s is out of order", time);
@@ -40,6 +41,16 @@ final class Tail {
         return offsets[to] - offsets[from];
     }
 
+    /** Returns the size of its arrays, all of which stay in the heap for as long as any of their entries does. */
+    long heldBytes() {
+        return bytes.length + (long) times.length * (Long.BYTES + Integer.BYTES);
+    }
+
+    /** Returns the size of all the arrays that it has moved out of. */
+    long releasedBytes() {
+        return releasedBytes;
+    }
+
     Entries entries() {
         return new Entries(bytes, times, offsets, from, to);
     }
@@ -56,6 +67,7 @@ final class Tail {
         for (int i = 0; i <= count; i++) {
             newOffsets[i] = offsets[from + i] - start;
         }
+        releasedBytes += heldBytes();
         bytes = newBytes;
         times = newTimes;
         offsets = newOffsets;

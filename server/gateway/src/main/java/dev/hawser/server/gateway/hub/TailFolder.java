@@ -6,10 +6,10 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.shares.ShareObjects;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Moves old entries from tails into bases, a slice at a time, so that feeds never wait long behind it. A share is
@@ -19,8 +19,9 @@ final class TailFolder {
     private static final int CHANGES_PER_SLICE = 32;
 
     private final Loop loop;
-    private final Deque<Fold> folds = new ArrayDeque<>();
+    private final Map<HeldShare, Fold> folds = new LinkedHashMap<>();
     private final Prefetcher prefetcher = new Prefetcher();
+    private boolean isSlicePosted;
 
     TailFolder(Loop loop) {
         this.loop = loop;
@@ -29,22 +30,40 @@ final class TailFolder {
     /** Folds the share's entries up to one time, and forgets its deletes up to another. */
     void fold(HeldShare share, long through, long forgetThrough) {
         Entries entries = share.tail().through(through);
-        if (share.folding || (entries.isEmpty() && !share.remembersDeletes())) {
+        if (folds.containsKey(share) || (entries.isEmpty() && !share.remembersDeletes())) {
             return;
         }
-        share.folding = true;
-        folds.add(new Fold(share, entries, forgetThrough));
-        if (folds.size() == 1) {
-            loop.execute(this::runSlice);
+        folds.put(share, new Fold(share, entries, forgetThrough));
+        postSlice();
+    }
+
+    /**
+     * Finishes the share's fold at once if so many bytes have come behind it. A busy loop takes in any amount of feed for each slice that
+     * it runs. This makes the feed wait instead, and the leader then stops it.
+     */
+    void finishIfOvertaken(HeldShare share, int limitBytes) {
+        Fold fold = folds.get(share);
+        if (fold != null && share.entryBytes() - fold.tailBytesAtStart > limitBytes) {
+            while (folds.containsKey(share)) {
+                runSliceOf(fold);
+            }
         }
     }
 
-    private void runSlice() {
-        if (folds.element().runSlice(prefetcher)) {
-            folds.remove();
+    private void postSlice() {
+        if (!isSlicePosted && !folds.isEmpty()) {
+            isSlicePosted = true;
+            loop.execute(() -> {
+                isSlicePosted = false;
+                folds.values().stream().findFirst().ifPresent(this::runSliceOf);
+                postSlice();
+            });
         }
-        if (!folds.isEmpty()) {
-            loop.execute(this::runSlice);
+    }
+
+    private void runSliceOf(Fold fold) {
+        if (fold.runSlice(prefetcher)) {
+            folds.remove(fold.share);
         }
     }
 
@@ -54,6 +73,7 @@ final class TailFolder {
         private final HeldShare share;
         private final Entries entries;
         private final long forgetThrough;
+        private final long tailBytesAtStart;
         private final ByteReader log;
         private ByteReader changes = new ByteReader(new byte[0]);
         private long time;
@@ -62,6 +82,7 @@ final class TailFolder {
             this.share = share;
             this.entries = entries;
             this.forgetThrough = forgetThrough;
+            this.tailBytesAtStart = share.entryBytes();
             this.log = entries.encoded().reader();
         }
 
@@ -77,7 +98,6 @@ final class TailFolder {
             }
             objects.forgetDeletesThrough(forgetThrough);
             share.folded(entries);
-            share.folding = false;
             return true;
         }
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.lane;
 
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.hub.ShareTap;
@@ -18,5 +19,13 @@ public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable) {
     /** Returns what tells the process of that group. */
     public ToProcess.Moved placement() {
         return new ToProcess.Moved(id(), group());
+    }
+
+    /** Says that its copy does not fit. Room may come free, and another gateway may have some. */
+    public Problem lackOfRoom() {
+        return new Problem(
+                Problem.Code.OVERLOADED,
+                "the gateway has no memory left for a copy of '" + entry.name()
+                        + "'; raise its 'memory', or add gateways");
     }
 }

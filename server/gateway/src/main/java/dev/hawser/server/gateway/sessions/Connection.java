@@ -234,6 +234,10 @@ final class Connection implements Link.Listener {
             session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
             session.frames().tick();
             session.askAboutBookmarks();
+            Problem lackOfRoom = session.frames().lackOfRoom();
+            if (lackOfRoom != null) {
+                dismiss(lackOfRoom);
+            }
             session.checkExpiry();
         }
     }

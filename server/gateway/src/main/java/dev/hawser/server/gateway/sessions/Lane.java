@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.sessions;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
@@ -13,12 +14,14 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
+import dev.hawser.server.gateway.frames.OldCopies;
 import dev.hawser.server.gateway.frames.Pacer;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +44,10 @@ public final class Lane {
     private static final int SPARE_WRITERS = 64;
     private static final int MAX_REQUESTS = 32_768;
     private static final int MAX_REQUESTS_PER_SESSION = 16_384;
+    private static final int OLD_COPIES_TICKS = 2;
+    private static final Problem TOO_SLOW = new Problem(
+            Problem.Code.TRY_ELSEWHERE,
+            "the link is too slow for how fast its shares change, and the gateway has no memory left to keep their old state for it");
 
     private final Loop loop;
     private final Courier courier;
@@ -50,6 +58,7 @@ public final class Lane {
     private final AtomicLong sessionNumbers;
     private final long tickMicros;
     private final Closing closing;
+    private final OldCopies oldCopies;
 
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
     public record Shared(
@@ -63,6 +72,8 @@ public final class Lane {
             Hub hub,
             Reception reception,
             MemoryBudget memory,
+            OldCopies oldCopies,
+            Heap heap,
             AtomicLong sessionNumbers,
             Loads loads) {}
 
@@ -72,6 +83,7 @@ public final class Lane {
         this.paths = shared.paths;
         this.tickMicros = paths.silence().tickMicros() / 2;
         this.closing = new Closing(tickMicros, paths.silence());
+        this.oldCopies = shared.oldCopies;
         this.sessionNumbers = shared.sessionNumbers;
         this.courier = new Courier(shared.paths, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
@@ -89,6 +101,7 @@ public final class Lane {
                 turns,
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
+                new FullHeaps(shared.heap),
                 new Origins(loop),
                 new Referrals(loop, shared.catalog, shared.loads, paths.silence()),
                 new SpareWriters(SPARE_WRITERS),
@@ -108,6 +121,7 @@ public final class Lane {
         });
         services.routes().hub().onMove(loop, this::onMove);
         loop.every(tickMicros, this::tick);
+        loop.every(paths.silence().microsOf(OLD_COPIES_TICKS), this::reviewOldCopies);
         loop.every(paths.silence().microsOf(Referrals.REVIEW_TICKS), services.referrals()::review);
     }
 
@@ -199,6 +213,21 @@ public final class Lane {
         }
         if (services.reception().isDraining()) {
             drain();
+        }
+    }
+
+    private void reviewOldCopies() {
+        List<OldCopies.Claim> claims = new ArrayList<>();
+        connections.forEach((number, connection) -> {
+            Session session = connection.session();
+            OldCopies.Claim claim = session == null ? null : session.frames().claim(number);
+            if (claim != null) {
+                claims.add(claim);
+            }
+        });
+        for (OldCopies.Claim refused : oldCopies.review(services.routes().lane(), claims)) {
+            services.counts().sessionsDropped++;
+            Objects.requireNonNull(connections.get(refused.session())).dismiss(TOO_SLOW);
         }
     }
 

@@ -204,7 +204,7 @@ final class Requests {
                 ? null
                 : new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
         Problem problem = forbidden != null || origins.admit(resolve.id()) ? forbidden : Origins.TOO_MANY;
-        if (admit(resolve.request(), bytes, problem)) {
+        if (admitFence(resolve.request(), bytes, problem)) {
             services.resolver().resolve(resolve.id(), answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(resolve.request(), outcome.resolution(), outcome.time()));
                 frames.hurry(outcome.time());
@@ -220,7 +220,7 @@ final class Requests {
         } else if (!origins.admit(adopt.id())) {
             problem = Origins.TOO_MANY;
         }
-        if (admit(adopt.request(), bytes, problem)) {
+        if (admitFence(adopt.request(), bytes, problem)) {
             services.resolver().adopt(adopt.id(), adopt.adopter(), answer(adopt.request(), bytes, adopted -> {
                 caller.send(
                         adopted
@@ -228,6 +228,11 @@ final class Requests {
                                 : new ToProcess.Failed(adopt.request(), ID_TAKEN));
             }));
         }
+    }
+
+    private boolean admitFence(int request, int bytes, @Nullable Problem problem) {
+        return admit(
+                request, bytes, problem != null ? problem : services.fullHeaps().problemWithFence(caller.identity()));
     }
 
     private void list(ListShares list, int bytes) {

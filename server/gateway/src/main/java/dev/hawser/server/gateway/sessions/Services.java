@@ -33,6 +33,7 @@ record Services(
         Turns turns,
         Resolver resolver,
         Budget requests,
+        FullHeaps fullHeaps,
         Origins origins,
         Referrals referrals,
         SpareWriters writers,

@@ -169,10 +169,12 @@ final class Session implements Caller {
         if (isLeaving()) {
             return;
         }
-        if (origins.admit(attempt.id())) {
+        Problem problem =
+                origins.admit(attempt.id()) ? services.fullHeaps().problemWith(attempt, identity) : Origins.TOO_MANY;
+        if (problem == null) {
             services.commits().submit(committer, submit, bytes);
         } else {
-            send(new ToProcess.Refused(attempt.id(), attempt.number(), Origins.TOO_MANY));
+            send(new ToProcess.Refused(attempt.id(), attempt.number(), problem));
         }
     }
 

@@ -16,6 +16,9 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
      */
     private static final int HEAP_PER_TAIL_BYTE = 32;
 
+    /** Data may take half of the heap, and this much more is for the old copies that slow links are sent. */
+    private static final int HEAP_PER_OLD_COPY_BYTE = 5;
+
     /** For each replica. A hub that is within the tail resumes, where one that is not must copy all its shares again. */
     private static final int HEAP_PER_FEED_BYTE = 128;
 
@@ -56,6 +59,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                 gateway.withBeat(Micros.ofMillis(beatMillis))
                         .withTurns(Micros.ofMillis(turnMillis), Micros.ofMillis(longTurnMillis))
                         .withTailBudget(Runtime.getRuntime().maxMemory() / HEAP_PER_TAIL_BYTE)
+                        .withOldCopies(Runtime.getRuntime().maxMemory() / HEAP_PER_OLD_COPY_BYTE)
                         .withSteady(unevenSeconds == 0 ? Long.MAX_VALUE : Micros.ofSeconds(unevenSeconds))
                         .withRetentions(deletesMicros, gateway.idleShareMicros())
                         .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));

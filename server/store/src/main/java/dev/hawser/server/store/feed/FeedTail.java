@@ -21,7 +21,7 @@ public final class FeedTail {
     /** A step, how many bytes the feed had carried before it, and when it was added. */
     record Kept(FeedStep step, long offset, long addedAtMicros) {}
 
-    private final int limitBytes;
+    private int limitBytes;
 
     /** In the order of the log, from {@link #first} on. The places before that are empty. */
     private final List<@Nullable Kept> kept = new ArrayList<>();
@@ -46,6 +46,12 @@ public final class FeedTail {
         endOffset += step.entries().length
                 + STEP_OVERHEAD_BYTES
                 + HOLD_BYTES * step.closed().heldCount();
+        limitTo(limitBytes);
+    }
+
+    /** Changes its limit, as it shares the server's room with more or fewer replicas. */
+    public void limitTo(int bytes) {
+        limitBytes = bytes;
         while (exceeds(limitBytes)) {
             dropOldest();
         }

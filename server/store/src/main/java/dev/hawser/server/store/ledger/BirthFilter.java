@@ -10,6 +10,8 @@ final class BirthFilter {
     /** A full block has some 200 verdicts, so a few in a hundred searches decode it in vain. */
     private static final int WORD_BITS = 5;
 
+    static final int BYTES = Long.BYTES << WORD_BITS;
+
     private final long[] words = new long[1 << WORD_BITS];
 
     void add(long birth) {

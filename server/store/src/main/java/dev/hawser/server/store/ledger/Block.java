@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Its verdicts never change, so any thread may write it out. Only the group's own may search it.
  */
 final class Block {
+    /** At most about how much of the heap a sealed block takes, with its filter. */
+    static final int HELD_BYTES = Builder.FULL_BYTES + BirthFilter.BYTES + 128;
+
     private static final Verdict.Kind[] KINDS = Verdict.Kind.values();
 
     private final Slice data;
@@ -168,6 +171,11 @@ final class Block {
             if (filter == null || !filter.rulesOut(birth)) {
                 decode(out.toSlice(), birth, found);
             }
+        }
+
+        /** Its array doubles as it grows. */
+        long heldBytes() {
+            return 2L * out.size() + (out.size() >= BYTES_WORTH_A_FILTER ? BirthFilter.BYTES : 0);
         }
 
         boolean isFull() {

@@ -28,9 +28,15 @@ public final class Ledger {
     private final Map<Origin, OriginLog> logs = new HashMap<>();
     private long floor;
     private long longFloor;
+    private long heldBytes;
 
     public long floor() {
         return floor;
+    }
+
+    /** Returns about how much of the heap it takes. */
+    public long heldBytes() {
+        return heldBytes;
     }
 
     /**
@@ -79,27 +85,25 @@ public final class Ledger {
     }
 
     public void recordCommit(Attempt attempt, long time) {
-        OriginLog log = logOf(attempt.id());
-        log.add(new Verdict(Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time));
-        log.acknowledge(attempt.heardThrough());
+        add(attempt.id(), new Verdict(Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time))
+                .acknowledge(attempt.heardThrough());
     }
 
     public void recordDenial(AttemptId attempt, Denial.Reason reason) {
-        logOf(attempt.id())
-                .add(new Verdict(Verdict.Kind.DENIED, attempt.id().birth(), attempt.number(), reason.ordinal()));
+        add(attempt.id(), new Verdict(Verdict.Kind.DENIED, attempt.id().birth(), attempt.number(), reason.ordinal()));
     }
 
     public void recordFence(TxId id) {
         boolean alreadyShut = id.birth() < floor || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
         if (!alreadyShut) {
-            logOf(id).add(new Verdict(Verdict.Kind.FENCED, id.birth(), 0, 0));
+            add(id, new Verdict(Verdict.Kind.FENCED, id.birth(), 0, 0));
         }
     }
 
     /** Gives the id to the adopter, if nothing but denials has been recorded of it. */
     public void recordAdoption(TxId id, long adopter) {
         if (id.birth() >= floor && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
-            logOf(id).add(new Verdict(Verdict.Kind.FENCED, id.birth(), 0, adopter));
+            add(id, new Verdict(Verdict.Kind.FENCED, id.birth(), 0, adopter));
         }
     }
 
@@ -117,6 +121,7 @@ public final class Ledger {
             floor = Math.max(floor, newFloor);
             longFloor = Math.max(longFloor, newLongFloor);
             logs.values().removeIf(log -> log.forget(floor, longFloor));
+            heldBytes = logs.values().stream().mapToLong(OriginLog::heldBytes).sum();
         }
     }
 
@@ -152,7 +157,10 @@ public final class Ledger {
         longFloor = chunk.readVarint();
         while (chunk.hasMore()) {
             OriginLog.Piece piece = OriginLog.Piece.read(chunk);
-            logs.computeIfAbsent(piece.origin(), unused -> new OriginLog()).load(piece);
+            OriginLog log = logs.computeIfAbsent(piece.origin(), unused -> new OriginLog());
+            heldBytes -= log.heldBytes();
+            log.load(piece);
+            heldBytes += log.heldBytes();
         }
     }
 
@@ -161,7 +169,11 @@ public final class Ledger {
         return log == null ? List.of() : log.find(id.birth());
     }
 
-    private OriginLog logOf(TxId id) {
-        return logs.computeIfAbsent(Origin.of(id), unused -> new OriginLog());
+    private OriginLog add(TxId id, Verdict verdict) {
+        OriginLog log = logs.computeIfAbsent(Origin.of(id), unused -> new OriginLog());
+        heldBytes -= log.heldBytes();
+        log.add(verdict);
+        heldBytes += log.heldBytes();
+        return log;
     }
 }

@@ -8,10 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The verdicts on one origin's ids, in the order reached. Births mostly rise, so a new id is ruled out at once. */
 final class OriginLog {
+    /** Its own objects, and its entry in the ledger. */
+    private static final int HELD_BYTES = 320;
+
     private final List<Block> sealed = new ArrayList<>();
     private Block.@Nullable Builder filling;
     private long highestBirth;
     private long heardThrough;
+
+    /** Returns about how much of the heap it takes, or 0 if it is empty. */
+    long heldBytes() {
+        if (filling == null && sealed.isEmpty()) {
+            return 0;
+        }
+        return HELD_BYTES + (long) sealed.size() * Block.HELD_BYTES + (filling == null ? 0 : filling.heldBytes());
+    }
 
     void add(Verdict verdict) {
         if (filling == null) {

@@ -5,6 +5,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Eras;
@@ -136,6 +137,13 @@ public final class GroupState {
         return Stream.concat(shares.values().stream(), moves.inTransit.values().stream())
                 .mapToLong(ShareObjects::heldBytes)
                 .sum();
+    }
+
+    /** Returns about how much of the heap it takes in all. */
+    public Heap.Use heapUse() {
+        long deleteBytes =
+                shares.values().stream().mapToLong(ShareObjects::deleteBytes).sum();
+        return new Heap.Use(heldBytes() - deleteBytes, deleteBytes + ledger.heldBytes());
     }
 
     public int shareCount() {

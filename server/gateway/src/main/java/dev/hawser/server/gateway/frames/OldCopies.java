@@ -1,0 +1,97 @@
+package dev.hawser.server.gateway.frames;
+
+import dev.hawser.server.gateway.hub.Turnover;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the memory that a gateway's slow frames keep alive between them. Any thread may use it.
+ *
+ * <p>A frame has its shares as they were when it began, and on a slow link it may take minutes. Whatever is overwritten meanwhile stays in
+ * the heap for that frame alone. So the frames are given room in the order in which they are expected to end, and one for which no room is
+ * left loses its session. Of frames on equal links the oldest thus finishes, a quick frame is not kept out by slow ones, and one that has
+ * stopped is the first to go. Frames of shares that hardly change need next to no room, however many there are.
+ */
+public final class OldCopies {
+    private final LongSupplier room;
+    private final Map<Integer, List<Claim>> claimsByLane = new TreeMap<>();
+
+    /**
+     * What one session's frame keeps alive.
+     *
+     * @param ownBytes what it has built for itself, apart from the versions
+     */
+    public record Claim(long session, List<Turnover.Version> versions, long ownBytes, double microsLeft) {}
+
+    public OldCopies(LongSupplier room) {
+        this.room = room;
+    }
+
+    /** Takes all the claims that a lane has now, and returns those of them for which there is no room. */
+    public synchronized List<Claim> review(int lane, List<Claim> claims) {
+        claimsByLane.put(lane, claims);
+        if (claims.isEmpty()) {
+            return List.of();
+        }
+        var granted = new Granted();
+        Map<Long, Claim> refused = new HashMap<>();
+        claimsByLane.values().stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingDouble(Claim::microsLeft))
+                .filter(claim -> !granted.tryAdd(claim))
+                .forEachOrdered(claim -> refused.put(claim.session(), claim));
+        claimsByLane.put(
+                lane,
+                claims.stream()
+                        .filter(claim -> !refused.containsKey(claim.session()))
+                        .toList());
+        return claims.stream()
+                .filter(claim -> refused.containsKey(claim.session()))
+                .toList();
+    }
+
+    /** The versions that have been given room. Each is charged for what the next later one of its share, or else the hub, no longer has. */
+    private final class Granted {
+        private final Map<Turnover, TreeMap<Long, Turnover.Version>> byShare = new HashMap<>();
+        private final long budgetBytes = room.getAsLong();
+        private long bytes;
+
+        boolean tryAdd(Claim claim) {
+            long addedBytes = claim.ownBytes();
+            List<Turnover.Version> added = new ArrayList<>();
+            for (Turnover.Version version : claim.versions()) {
+                if (!versionsOf(version).containsKey(version.mark())) {
+                    addedBytes += costOf(version);
+                    added.add(version);
+                }
+            }
+            if (bytes + addedBytes > budgetBytes) {
+                return false;
+            }
+            bytes += addedBytes;
+            added.forEach(version -> versionsOf(version).put(version.mark(), version));
+            return true;
+        }
+
+        private long costOf(Turnover.Version version) {
+            Long later = versionsOf(version).higherKey(version.mark());
+            long laterMark = later != null ? later : version.turnover().mark();
+            long cost = version.bytesMissingAt(laterMark);
+            var earlier = versionsOf(version).lowerEntry(version.mark());
+            if (earlier != null) {
+                cost += earlier.getValue().bytesMissingAt(version.mark())
+                        - earlier.getValue().bytesMissingAt(laterMark);
+            }
+            return cost;
+        }
+
+        private TreeMap<Long, Turnover.Version> versionsOf(Turnover.Version version) {
+            return byShare.computeIfAbsent(version.turnover(), unused -> new TreeMap<>());
+        }
+    }
+}

@@ -1,0 +1,315 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.SharedCounter;
+import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.store.StoreSettings;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Whatever its clients do, a server refuses or sheds work before its heap runs out. Heaps are small here, and so are the tails that a real
+ * server sizes by its heap. A story may have any of its requests refused.
+ */
+class BoundedMemoryTest {
+    private static final int HEAP_BYTES = 8 << 20;
+    private static final GatewaySettings SMALL_TAILS = GatewaySettings.DEFAULT
+            .withTail(Micros.ofSeconds(10), 64 << 10)
+            .withTailBudget(HEAP_BYTES / 32)
+            .withOldCopies(HEAP_BYTES / 5);
+
+    @Test
+    void subscribersOnSlowLinksDoNotEachPinAnOldCopyAndAllGetTheirsInTheEnd() {
+        var story = new Scenario(small());
+        SimulatedServer gateway = shrinkHeap(story, story.gateway());
+        SimulatedClient office = story.connect();
+        List<CompletableFuture<?>> opens = new ArrayList<>();
+
+        // A copy takes 16 s on such a link, and the share is rewritten in one and a half.
+        for (int rewrites = 0; rewrites < 20; rewrites++) {
+            run(story, office, tx -> fill(office, tx, "share0", 0, 1_000));
+            story.passMillis(1_200);
+            opens.add(openSlowly(story));
+            story.passMillis(300);
+            assertThat(gateway.liveBytes()).as("beside 1 MB of data").isLessThan(HEAP_BYTES);
+        }
+        assertThat(opens.get(0)).as("the oldest download").isCompleted();
+        story.connect();
+
+        story.passMillis(40_000);
+        assertThat(opens).allSatisfy(open -> assertThat(open).isCompleted());
+    }
+
+    @Test
+    void slowSubscribersOfAShareThatHardlyChangesAllKeepTheirSessions() {
+        var story = new Scenario(small());
+        SimulatedServer gateway = shrinkHeap(story, story.gateway());
+        SimulatedClient office = story.connect();
+        run(story, office, tx -> fill(office, tx, "share0", 0, 1_000));
+        story.passMillis(12_000);
+        List<CompletableFuture<?>> opens = new ArrayList<>();
+
+        for (int subscribers = 0; subscribers < 30; subscribers++) {
+            opens.add(openSlowly(story));
+            run(story, office, tx -> fill(office, tx, "share0", opens.size(), 1));
+            story.passMillis(500);
+        }
+        story.passMillis(20_000);
+
+        assertThat(opens).allSatisfy(open -> assertThat(open).isCompleted());
+        assertThat(Objects.requireNonNull(story.await(gateway.report()).gateway())
+                        .totals()
+                        .sessionsDropped())
+                .isZero();
+    }
+
+    @Test
+    void theOutcomesOfManyShortConnectionsAreCounted() {
+        var story = new Scenario(small());
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0));
+        long idleBytes = store.liveBytes();
+        long countedBytes = story.await(store.report()).heap().dataBytes();
+
+        for (int connections = 0; connections < 1_000; connections++) {
+            SimulatedClient script = story.connect();
+            run(story, script, tx -> script.share("share0").counter("n").add(tx, 1));
+            script.hawser().close();
+        }
+        // This ends the sessions, and lets the feed's tail go.
+        story.passMillis(5_000);
+
+        assertThat(story.await(store.report()).heap().dataBytes() - countedBytes)
+                .as("what the server counts of its growth")
+                .isGreaterThan((store.liveBytes() - idleBytes) / 2);
+    }
+
+    @Test
+    void steadyOverwritesAreRefusedBeforeTheirOutcomesFillTheHeapAndAreTakenAgainOnceThoseExpire() {
+        StoreSettings usual = StoreSettings.DEFAULT;
+        var story = new Scenario(Shapes.of(
+                Shape.plain(1, 1, 1),
+                1,
+                500,
+                Shapes.store(Micros.ofSeconds(20), usual.deleteRetentionMicros(), usual.chunkBytes())));
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0), 256 << 10);
+        SimulatedClient office = story.connect();
+        SharedCounter counter = office.share("share0").counter("n");
+        SharedMap<Integer, String> items = office.share("share0").map("items", Integer.class, String.class);
+        Outcome<?> first = run(story, office, tx -> items.put(tx, 1, "x"));
+
+        Outcome<?> last = first;
+        for (int bursts = 0; bursts < 500 && last instanceof Outcome.Committed<?>; bursts++) {
+            IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
+            last = run(story, office, tx -> counter.add(tx, 1));
+        }
+
+        assertThat(last).isInstanceOf(Outcome.Refused.class).asString().contains("full of recent outcomes");
+        assertThat(status(story, office).problems()).singleElement().asString().contains("expire by themselves");
+        store.kill();
+        store.start();
+        story.passMillis(3_000);
+        assertThat(run(story, office, tx -> counter.add(tx, 1))).isInstanceOf(Outcome.Refused.class);
+        assertThat(run(story, office, counter::get)).isInstanceOf(Outcome.Committed.class);
+        assertThat(run(story, office, tx -> items.delete(tx, 1))).isInstanceOf(Outcome.Committed.class);
+        assertThat(story.await(office.hawser().resolveAsync(first.id()))).isInstanceOf(Resolution.Committed.class);
+
+        story.passMillis(25_000);
+        assertThat(run(story, office, tx -> counter.add(tx, 1))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void theLogsAndFeedsOfManyGroupsFit() {
+        Shape plain = Shape.plain(1, 1, 8);
+        ReplicationSettings longLogs = ReplicationSettings.defaults().withSizes(1 << 20, 512 << 10);
+        var story = new Scenario(with(plain, plain.store(), longLogs.withCheckpointsAfter(32 << 20, 1_000)));
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0));
+        SimulatedClient office = story.connect();
+
+        for (int rounds = 0; rounds < 60; rounds++) {
+            story.shares.forEach(share -> run(story, office, tx -> fill(office, tx, share, 0, 20)));
+        }
+
+        assertThat(store.liveBytes()).as("beside 160 KB of data").isLessThan(HEAP_BYTES);
+    }
+
+    @Test
+    void deletesThatAreRememberedFit() {
+        var story = new Scenario(small());
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0));
+        SimulatedClient office = story.connect();
+        SharedMap<String, String> jobs = office.share("share0").map("jobs", String.class);
+
+        for (int next = 0; next < 100; next++) {
+            String suffix = "/%03d".formatted(next) + "x".repeat(900);
+            run(story, office, tx -> {
+                jobs.keys(tx).forEach(key -> jobs.delete(tx, key));
+                IntStream.range(0, 100).forEach(job -> jobs.put(tx, job + suffix, ""));
+            });
+            story.passMillis(300);
+        }
+
+        assertThat(store.liveBytes()).as("beside 100 KB of data").isLessThan(HEAP_BYTES);
+    }
+
+    @Test
+    void theTailsOfAGatewayThatIsShortOfProcessorTimeFit() {
+        var story = new Scenario(small());
+        SimulatedClient office = story.connect();
+        SimulatedServer starved = story.cluster.addServer(false, true);
+        starved.setHeapBytes(HEAP_BYTES);
+        starved.start();
+        story.cluster.awaitReady();
+        SimulatedClient console = story.cluster.newClient(0, List.of(starved));
+        story.cluster
+                .network()
+                .partition(console.name()::equals, story.gateway().host()::equals);
+        story.cluster.connect(console, story.shares);
+        starved.process().starve(4_000);
+
+        SharedMap<Integer, String> items = office.share("share0").map("items", Integer.class, String.class);
+        for (int commits = 0; commits < 200; commits++) {
+            run(story, office, tx -> IntStream.range(0, 2_000).forEach(key -> items.put(tx, key, "x".repeat(20))));
+            story.passMillis(30);
+        }
+
+        assertThat(starved.liveBytes()).as("beside 100 KB of data").isLessThan(HEAP_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/replicas-of-many-groups-fill-the-heap.md",
+            withExceptions = AssertionError.class)
+    void theReplicasOfManyGroupsFit() {
+        ReplicationSettings shipped = ReplicationSettings.defaults().withSizes(8 << 10, 512);
+        var story = new Scenario(with(Shape.plain(1, 1, 1), StoreSettings.DEFAULT, shipped));
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0));
+
+        awaitAnyAnswer(story, story.connect().hawser().adminAsync("grow", Json.write(Order.forGroups(32))));
+        story.passMillis(5_000);
+
+        assertThat(store.liveBytes()).as("without any data").isLessThan(HEAP_BYTES);
+    }
+
+    @Test
+    void theSharesThatAGatewayIsAskedToOpenFit() {
+        var story = new Scenario(small());
+        SimulatedClient office = story.connect();
+        List<String> names = IntStream.range(0, 10).mapToObj(i -> "yard/" + i).toList();
+        story.cluster.connect(office, names);
+        names.forEach(name -> run(story, office, tx -> fill(office, tx, name, 0, 1_000)));
+        SimulatedServer small = story.cluster.addServer(false, true);
+        small.setHeapBytes(HEAP_BYTES);
+        small.start();
+        story.cluster.awaitReady();
+        story.cluster.retire(story.gateway());
+
+        SimulatedClient reader = story.cluster.newClient(0, List.of(small));
+        var all = reader.open(names);
+        awaitAnyAnswer(story, all);
+        assertThat(small.liveBytes()).isLessThan(HEAP_BYTES);
+        assertThatThrownBy(all::join).hasMessageContaining("no memory left for a copy");
+
+        story.passMillis(3_000);
+        story.cluster.connect(reader, names.subList(0, 3));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/drain-fills-a-heap.md", withExceptions = AssertionError.class)
+    void aDrainDoesNotMakeTheClusterFull() {
+        var story = new Scenario(Shapes.inZones(Shape.plain(3, 6, 6), 3));
+        story.cluster.stores().forEach(store -> shrinkHeap(story, store));
+        SimulatedClient office = story.connect();
+        story.shares.forEach(share -> run(story, office, tx -> fill(office, tx, share, 0, 500)));
+        story.passMillis(20_000);
+        ClusterStatus before = status(story, office);
+        Violation.require(
+                before.problems().isEmpty()
+                        && before.servers().stream().allMatch(server -> server.dataBytes() < server.heapBytes() / 3),
+                () -> "the story does not begin with room to spare: " + before.servers());
+
+        awaitAnyAnswer(story, office.hawser().adminAsync("drain", Json.write(Order.forServer(6))));
+        story.passMillis(60_000);
+
+        assertThat(run(story, office, tx -> fill(office, tx, "share0", 1_000, 1)))
+                .as("with %s", status(story, office).problems())
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
+    private static ClusterStatus status(Scenario story, SimulatedClient client) {
+        return Json.read(story.await(client.hawser().adminAsync("status", "{}")), ClusterStatus.class);
+    }
+
+    private static Shape small() {
+        return with(Shape.plain(1, 1, 1), StoreSettings.DEFAULT, ReplicationSettings.tiny());
+    }
+
+    private static Shape with(Shape plain, StoreSettings store, ReplicationSettings replication) {
+        return new Shape(
+                plain.replicas(),
+                plain.stores(),
+                plain.gatewaysApart(),
+                plain.zones(),
+                plain.groups(),
+                plain.loops(),
+                plain.latencyMicros(),
+                plain.diskLagMicros(),
+                plain.clockTickMicros(),
+                plain.congestedBytes(),
+                store,
+                SMALL_TAILS,
+                replication);
+    }
+
+    private static SimulatedServer shrinkHeap(Scenario story, SimulatedServer server) {
+        return shrinkHeap(story, server, HEAP_BYTES);
+    }
+
+    private static SimulatedServer shrinkHeap(Scenario story, SimulatedServer server, int bytes) {
+        server.setHeapBytes(bytes);
+        server.kill();
+        server.start();
+        story.cluster.awaitReady();
+        story.passMillis(3_000);
+        return server;
+    }
+
+    private static CompletableFuture<?> openSlowly(Scenario story) {
+        SimulatedClient cab = story.cluster.newClient(0);
+        story.cluster.links().throttle(cab.name(), 64_000);
+        return cab.open(story.shares);
+    }
+
+    private static void fill(SimulatedClient client, Transaction tx, String share, int first, int kilobytes) {
+        SharedMap<Integer, String> items = client.share(share).map("items", Integer.class, String.class);
+        IntStream.range(first, first + kilobytes).forEach(key -> items.put(tx, key, "x".repeat(1_000)));
+    }
+
+    private static Outcome<?> run(Scenario story, SimulatedClient client, Consumer<Transaction> body) {
+        return story.cluster.await(client.hawser().runAsync(body), Micros.ofSeconds(15), "the call ends");
+    }
+
+    private static void awaitAnyAnswer(Scenario story, CompletableFuture<?> call) {
+        story.cluster.await(call::isDone, Micros.ofSeconds(15), () -> "the call ends");
+    }
+}
