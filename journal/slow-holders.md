@@ -48,7 +48,7 @@ The audit later saw healthy writers wait 5 to 10 s for a hot key, and some run o
 
 - A rest put off every ticket that asked for three times the shortest lease. So a writer that needed a few round trips queued with those that took a second, and waited out all their rests. On a busy machine any lease is now and then that long.
   A rest now lets a ticket through that asks for under a third of the slow turn. The price is that quick writers beside two kinds of slow ones are sure of four ninths of the time, and not of two thirds.
-- In Java, a slow call that was put off kept its process's line for the key, so the quick calls of that process waited behind it. It now holds no line. The TypeScript client has always done that for a long transaction, but does not for one that is only slow.
+- In Java, a slow call that was put off kept its process's line for the key, so the quick calls of that process waited behind it. It now holds no line. The TypeScript client does the same.
 
 ## Long transactions
 

@@ -50,7 +50,9 @@ export class Engine implements ConnectionListener, ShortcutListener {
     );
     this.#outages = new Outages(this.connection, this.views, this.openings);
     this.#shortcuts = new Shortcuts(shortcutPolicy, urls, openSocket, tokens, this.connection, this.#intake, this);
-    this.calls = new Calls(this.connection, this.#shortcuts, this.requests, this.views, this.ids);
+    this.calls = new Calls(this.connection, this.#shortcuts, this.requests, this.views, this.ids, (share) =>
+      this.#onDeleted({ kind: 'deleted', shares: [share] }),
+    );
   }
 
   /** Resolves at the first welcome. */

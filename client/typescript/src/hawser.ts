@@ -17,6 +17,7 @@ import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts
 import type { TransactionOptions } from './transaction/calls.js';
 import { requireOutsideBody, type Transaction } from './transaction/draft.js';
 import type { ShareCopy } from './view/share-copy.js';
+import type { ShareIdentity } from './view/share-identity.js';
 import { type Changes, copyBefore, type ReadContext, type Snapshot } from './view/snapshot.js';
 import type { Unsubscribe } from './watch/listeners.js';
 import { LiveQuery } from './watch/live-query.js';
@@ -88,6 +89,12 @@ export class Hawser {
   create(names: readonly string[]): Promise<Share[]>;
   create(names: string | readonly string[]): Promise<Share | Share[]> {
     return this.#open(names, true);
+  }
+
+  /** @internal Returns another handle on a share that is open, without waiting for its copy to be current. */
+  holdAgain(name: string): Share | undefined {
+    const share = this.#engine.openings.holdAgain(name);
+    return share && this.#handleOn(share);
   }
 
   /** Returns the names of the shares that start with the prefix and that the token may read. */
@@ -163,7 +170,7 @@ export class Hawser {
    * Runs the body on the local copy, and resolves to its value once the commit is durable and visible here.
    *
    * The body must be synchronous, and may run more than once, so keep side effects out of it. If it throws, nothing is
-   * written. Any outcome but a commit rejects, with an `AbortedError`, a `RefusedError` or an `OutcomeUnknownError`.
+   * written, and that is thrown on once the cluster has confirmed what it read. Any outcome but a commit rejects, with an `AbortedError`, a `RefusedError` or an `OutcomeUnknownError`.
    * A commit that is durable, but not visible here by the deadline, rejects with a `CommittedNotInViewError`.
    */
   transact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<T> {
@@ -296,7 +303,13 @@ export class Hawser {
 
   async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
     const shares = await this.#engine.openings.open([names].flat(), create, this.#deadlineMs);
-    const handles = shares.map((share) => new Share(share, () => this.#engine.releaseShare(share)));
-    return typeof names === 'string' ? handles[0]! : handles;
+    const handles = shares.map((share) => this.#handleOn(share));
+    if (handles.every(({ isDeleted }) => !isDeleted)) return typeof names === 'string' ? handles[0]! : handles;
+    // The notice of a deletion comes just after the frame that has ended the opening.
+    return this.#open(names, create).finally(() => handles.forEach((handle) => handle.close()));
+  }
+
+  #handleOn(share: ShareIdentity): Share {
+    return new Share(share, () => this.#engine.releaseShare(share));
   }
 }

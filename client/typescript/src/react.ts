@@ -69,7 +69,9 @@ export function useHawser(): Hawser {
  */
 export function useShare(name: string, { create = false } = {}): Share | undefined {
   const hawser = useHawser();
-  const { value, error } = useOpened(() => (create ? hawser.create(name) : hawser.open(name)), [hawser, name, create]);
+  // A component that mounts while the page is cut off gets the copy that the others show.
+  const open = async () => hawser.holdAgain(name) ?? (create ? hawser.create(name) : hawser.open(name));
+  const { value, error } = useOpened(open, [hawser, name, create]);
   const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
   const isDeleted = () => value?.isDeleted;
   if (useSyncExternalStore(subscribe, isDeleted, isDeleted)) throw new ShareDeletedError(name);

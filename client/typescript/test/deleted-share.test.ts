@@ -1,5 +1,6 @@
 import { describe, expect, test, vi } from 'vitest';
 import { follow, NoSuchShareError, type Ref, ShareDeletedError } from '../src/index.js';
+import { DENIALS } from '../src/wire/to-process.js';
 import { useCluster } from './support/cluster.js';
 import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
@@ -76,16 +77,71 @@ test('a share that is deleted while it is being asked back leaves, and its succe
   expect(() => ship.get(hawser.snapshot(), 'a')).toThrow(ShareDeletedError);
 });
 
-test('an attempt that an earlier session may have committed is unknown, and is not said to have met the deletion', async () => {
+/** Starts a call whose first copy is lost with its session, and whose second is refused because the share has been deleted. */
+async function loseVerdict() {
   const { gateway, hawser, ship } = await ScriptedGateway.start();
   let id = '';
-  const outcome = hawser.tryTransact((tx) => ((id = tx.id), ship.put(tx, 'a', 'box')));
+  const outcome = hawser.tryTransact((tx) => ((id = tx.id), ship.put(tx, 'a', 'box'))).catch((failure) => failure);
   await vi.advanceTimersByTimeAsync(0);
   gateway.breakLink();
   await gateway.welcome();
-
   await gateway.deleted(SHIP);
   await gateway.refuse(id);
+  return { gateway, id, outcome };
+}
+
+test('an attempt that an earlier session may have committed is unknown, and is not said to have met the deletion', async () => {
+  const { id, outcome } = await loseVerdict();
+
+  await vi.advanceTimersByTimeAsync(10_000);
 
   expect(await outcome).toEqual({ status: 'unknown', id });
+});
+
+test('such an attempt is resolved while its deadline lasts', async () => {
+  const [committed, notApplied] = [
+    { status: 'committed', time: 150 },
+    { name: 'ShareDeletedError', share: 'ship' },
+  ];
+  for (const [time, expected] of [
+    [150, committed],
+    [0, notApplied],
+  ] as const) {
+    const { gateway, outcome } = await loseVerdict();
+
+    await gateway.resolved(2, time);
+
+    expect(await outcome).toMatchObject(expected);
+  }
+});
+
+test.for(['comes', 'is late'])(
+  'a caller that is told of a deletion gets a new share when the notice %s',
+  async (notice) => {
+    const { gateway, hawser, ship } = await ScriptedGateway.start();
+    const [id, SHARE_DELETED] = [hawser.newTransactionId(), DENIALS.indexOf('shareDeleted')];
+    const created = hawser
+      .transact((tx) => ship.put(tx, 'a', 'box'), { id, deadlineMs: 500 })
+      .catch(() => hawser.create('ship'));
+
+    await gateway.deny(id, 'a', 0, SHARE_DELETED, 1, SHIP);
+    await (notice === 'comes' ? gateway.deleted(SHIP) : vi.advanceTimersByTimeAsync(500));
+    await gateway.opened(2, NEXT_SHIP, 1);
+    await gateway.endFrame(200);
+
+    expect((await created)?.isDeleted).toBe(false);
+    expect(hawser.snapshot().copies.get('ship')?.id).toBe(NEXT_SHIP);
+  },
+);
+
+test('creating a share that is open here, but has been deleted, gives a new one', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const created = hawser.create('ship');
+  await vi.advanceTimersByTimeAsync(250);
+
+  await gateway.endFrameAndDelete(200, SHIP, gateway.lastProbe);
+  await gateway.opened(2, NEXT_SHIP, 1);
+  await gateway.endFrame(300);
+
+  expect((await created).isDeleted).toBe(false);
 });

@@ -116,6 +116,22 @@ test('an error while a frame is taken in closes the connection, so that nothing 
   });
 });
 
+test('a slow watcher is told once of all the frames that came while it ran, though each has a task of its own', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const [now, times] = [performance.now.bind(performance), [] as number[]];
+  const clock = vi.spyOn(performance, 'now').mockImplementation(() => now() + 100 * times.length);
+  onTestFinished(() => clock.mockRestore());
+  hawser.watch(({ time }) => times.push(time));
+
+  for (const time of [200, 300, 400, 500]) {
+    await gateway.entry(1, time, putSlot('a', `${time}`));
+    await gateway.endFrame(time);
+  }
+  await vi.advanceTimersByTimeAsync(20);
+
+  expect(times).toEqual([200, 500]);
+});
+
 test('a watcher hears nothing of a share once it is closed', async () => {
   const { gateway, hawser, shares, yard } = await ScriptedGateway.start();
   const changed: string[][] = [];

@@ -1,8 +1,8 @@
-import { expect, test, vi } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import type { TransactionId } from '../src/index.js';
 import { Reader } from '../src/kernel/reader.js';
 import { readId } from '../src/wire/id.js';
-import { ScriptedGateway } from './support/scripted-gateway.js';
+import { doubtOn, endDoubt, ScriptedGateway } from './support/scripted-gateway.js';
 
 const DEADLINE_MS = 500;
 const ASK_TURN = 6;
@@ -59,4 +59,34 @@ test('a place outlives one wasted turn, but not two', async () => {
   }
 
   expect(ranks).toEqual([7, 7, 9]);
+});
+
+test('a turn that meets a doubt keeps its place', async () => {
+  const { gateway, lose } = await contendedYard();
+  const { id } = await lose('hot', 7);
+  await gateway.entry(1, 150, doubtOn('hot'));
+  await gateway.endFrame(200);
+  await gateway.grant(id, 7);
+
+  await gateway.entry(1, 250, endDoubt);
+  await gateway.endFrame(300);
+  await gateway.deny(id, 'hot', 99, 0, 2);
+
+  expect(gateway.sent('askTurn').map(({ rank }) => rank)).toEqual([7, 7]);
+});
+
+test('a quick call does not wait in its process behind a slow one', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const [now, ids] = [performance.now.bind(performance), [hawser.newTransactionId(), hawser.newTransactionId()]];
+  let spentMs = 0;
+  const clock = vi.spyOn(performance, 'now').mockImplementation(() => now() + spentMs);
+  onTestFinished(() => clock.mockRestore());
+
+  for (const [i, id] of ids.entries()) {
+    const bodyMs = i === 0 ? 300 : 0;
+    void hawser.tryTransact((tx) => ((spentMs += bodyMs), yard.put(tx, 'hot', `${yard.get(tx, 'hot')}!`)), { id });
+    await gateway.deny(id, 'hot', 7 + i);
+  }
+
+  expect(gateway.sent('askTurn').map(({ id }) => id)).toEqual(ids);
 });

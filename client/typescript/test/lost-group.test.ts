@@ -1,5 +1,5 @@
 import { expect, test, vi } from 'vitest';
-import { ShareNotOpenError, ShareUnavailableError } from '../src/index.js';
+import { ShareNotOpenError, ShareUnavailableError, type Transaction } from '../src/index.js';
 import { encode, type ToGateway } from '../src/wire/to-gateway.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
@@ -140,4 +140,58 @@ test('a live query has no result from the old contents, and runs again when the 
   await gateway.endFrame(400);
 
   expect(results).toEqual([1, 'ShareUnavailableError', 1]);
+});
+
+test('a long transaction on a lost share is refused at once', async () => {
+  const { hawser, ship, loseShip } = await start();
+  await loseShip();
+  const [body, onOutcome] = [(tx: Transaction) => ship.put(tx, 'a', 'x'), vi.fn()];
+
+  void hawser.tryTransact(body, { longRunning: { bodyMs: 100, outline: body } }).then(onOutcome);
+  await vi.advanceTimersByTimeAsync(0);
+
+  expect(onOutcome).toHaveBeenCalledWith(expect.objectContaining({ reason: 'unavailable' }));
+});
+
+test('a loop of refused transactions lets the process run its timers', async () => {
+  const { hawser, ship, loseShip } = await start();
+  await loseShip();
+  let [calls, hasTimerRun] = [0, false];
+  setTimeout(() => (hasTimerRun = true));
+
+  const loop = async () => {
+    while (!hasTimerRun && ++calls < 10_000) await hawser.tryTransact((tx) => ship.get(tx, 'a'));
+  };
+  await Promise.all([loop(), vi.advanceTimersByTimeAsync(10)]);
+
+  expect(calls).toBeLessThan(100);
+});
+
+test('a process that wakes waits for a share that was lost before its pause', async () => {
+  const { gateway, hawser, ship, loseShip, askShipBack } = await start();
+  await loseShip();
+  vi.setSystemTime(Date.now() + 30_000);
+  const id = hawser.newTransactionId();
+  const outcome = hawser.tryTransact((tx) => ship.put(tx, 'a', 'x'), { id });
+
+  await askShipBack();
+  await gateway.opened(REOPEN, SHIP);
+  await gateway.endFrame(400);
+  await gateway.commitAll([id], 500);
+
+  expect(await outcome).toMatchObject({ status: 'committed' });
+});
+
+test('an open that fails does not take the last shares from a process that can reach none', async () => {
+  const { gateway, hawser, ship } = await start();
+  hawser.open('rail').catch(() => {});
+
+  await gateway.pulse(YARD, SHIP);
+  await gateway.endFrame(300);
+
+  expect(ship.get(hawser.snapshot(), 'a')).toBe('box');
+  expect(await hawser.tryTransact((tx) => ship.put(tx, 'a', 'x'))).toMatchObject({ reason: 'unavailable' });
+  await gateway.opened(2, 3);
+  await gateway.endFrame(400);
+  expect(hawser.snapshot()).toMatchObject({ shares: ['rail'], unavailableShares: ['yard', 'ship'] });
 });

@@ -6,7 +6,7 @@ import { Writer } from '../src/kernel/writer.js';
 
 const HOSTS = ['a:1', 'b:1', 'c:1', 'd:1', 'e:1', 'f:1'];
 const [HELLO, SHORTCUT_HELLO, LEAVE, STAY] = [1, 13, 16, 17];
-const [CLOSING, REFERRAL, FALLBACKS] = [18, 19, 30];
+const [GATEWAYS, CLOSING, REFERRAL, FALLBACKS] = [15, 18, 19, 30];
 const TRY_ELSEWHERE = 9;
 
 interface Link {
@@ -169,4 +169,16 @@ test('a refusal says how every gateway has failed since the last welcome', async
   await pass(1);
 
   expect(connection.refusal().message).toBe('Gateway ws://b:1/hawser says: closing.');
+});
+
+// This is still open. See journal/bugs/turns-and-gateways-in-typescript.md.
+test.fails('a process whose given gateway has died goes to one that it was told of', async () => {
+  const { links, first, frozen } = await start(['a:1']);
+  first.say(naming(GATEWAYS, ['a:1', 'b:1']));
+  await pass(100);
+
+  frozen.add('a:1');
+  await pass(30_000);
+
+  expect(links.map(({ host }) => host)).toContain('b:1');
 });

@@ -115,3 +115,14 @@ test('while one object is in doubt, no container is shown in two shares', async 
   tap.forge(yardId, endDoubt);
   await expect.poll(shown).toBe('yard=BOX1;rail=BOX2;');
 });
+
+test('a component that mounts while its page is cut off gets the copy that the others show', async () => {
+  const { proxy, call, shown } = await visitHarness();
+  await call('render', proxy.address, ['a']);
+  await expect.poll(shown).toBe('a=0;');
+
+  proxy.cut();
+  await call('render', proxy.address, ['a', 'a']);
+
+  await expect.poll(shown).toBe('a=0;a=0;');
+});

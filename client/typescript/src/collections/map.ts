@@ -34,7 +34,7 @@ export class SharedMap<K, V> extends SharedCollection {
     return this.getObject(context, this.#encode(key));
   }
 
-  /** Throws if the key is absent. A body that throws is not validated, so this judges by the local copy alone. */
+  /** Throws if the key is absent. A transaction ends with that only if the cluster confirms it, and otherwise runs again. */
   require(context: ReadContext, key: K): V {
     const value = this.get(context, key);
     if (value === undefined) throw new HawserError(`Share '${this.share}' has no ${this.name}/${key}.`);

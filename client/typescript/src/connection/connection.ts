@@ -4,6 +4,7 @@ import { encode, type ToGateway } from '../wire/to-gateway.js';
 import type { Incoming, Problem, ToProcess } from '../wire/to-process.js';
 import { Addresses } from './addresses.js';
 import { Bookmarks } from './bookmarks.js';
+import { Moment } from './moment.js';
 import { Probes } from './probes.js';
 import { RouteChooser } from './route-chooser.js';
 import { Session, type SessionListener } from './session.js';
@@ -41,6 +42,9 @@ const DISCONNECTED_TICKS = 7;
 /** One each for TCP, TLS, the upgrade to a WebSocket and the hello, and one to spare. */
 const ROUND_TRIPS_TO_DIAL = 5;
 const SETTLED_TICKS = 4;
+const LEAST_PROBE_GAP_MS = 20;
+/** A new id is born at the latest time that the process has heard of, and ids expire. */
+const OLDEST_NEWS_OF_TIME_MS = 60_000;
 /** So many ids leave a hello room for any usual token. */
 const MAX_NAMED_SHARES = 2048;
 
@@ -68,6 +72,9 @@ export class Connection {
   #sessionToken = '';
   #unavailable = new Set<number>();
   #silentTicks = DISCONNECTED_TICKS;
+  #helloSentAt = new Moment();
+  /** When the hello or probe was sent whose answer last told the cluster's time. The answer may have lain in the socket for long. */
+  #askedTheTimeAt = new Moment();
 
   constructor(
     private readonly urls: readonly string[],
@@ -91,6 +98,16 @@ export class Connection {
   /** Whether there is a session to send on. */
   get isUp(): boolean {
     return this.#session?.isWelcomed ?? false;
+  }
+
+  /** Whether there is a session, and the process knows the cluster's time well enough to send an attempt with a new id. */
+  get isReadyForAttempts(): boolean {
+    return this.isUp && this.#askedTheTimeAt.elapsedMs() <= OLDEST_NEWS_OF_TIME_MS;
+  }
+
+  /** Whether what the process knows of the cluster may be from before a pause of its own. */
+  get hasJustWoken(): boolean {
+    return this.#waking.isRecent;
   }
 
   /** Whether a gateway has answered lately. */
@@ -236,6 +253,7 @@ export class Connection {
   }
 
   #hello(): Uint8Array {
+    this.#helloSentAt = new Moment();
     this.#sessionToken = this.tokens.current;
     return encode({
       kind: 'hello',
@@ -273,6 +291,11 @@ export class Connection {
     this.#hasOverloadToReport = true;
   }
 
+  /** Sends a probe ahead of the next tick, for a caller that waits for a fresh view. */
+  probeEarly(): void {
+    if (this.isUp && this.probes.msSinceLatest >= LEAST_PROBE_GAP_MS) this.#probe();
+  }
+
   #probe(): void {
     if (this.#sessionToken !== this.tokens.current) {
       this.#sessionToken = this.tokens.current;
@@ -305,6 +328,7 @@ export class Connection {
       this.#failures.clear();
       this.#ofOtherClusters.clear();
       session.isWelcomed = true;
+      this.#askedTheTimeAt = this.#helloSentAt;
       this.#nameAddresses();
     } else if (message.kind === 'gateways') {
       this.#nameAddresses();
@@ -318,6 +342,7 @@ export class Connection {
       this.#addresses.rank(message.gateways, session.url);
     } else if (message.kind === 'pulse') {
       this.probes.onAnswered(message.probe);
+      this.#askedTheTimeAt = this.probes.sentAt(message.probe) ?? this.#askedTheTimeAt;
       this.#unavailable = new Set(message.unavailable);
       this.#chooser.onPulse(session);
     } else if (message.kind === 'frameEnd' && session.ageTicks >= SETTLED_TICKS && this.#unavailable.size === 0) {

@@ -1,8 +1,12 @@
+let momentsTaken = 0;
+
 /**
  * A point in this process's time, on two clocks. The monotonic one may stand still while a laptop sleeps, and the
  * wall clock may be set back. The longer of their two answers is therefore the one that does not understate an age.
  */
 export class Moment {
+  /** A browser's clocks are too coarse to order two moments. */
+  readonly #serial = ++momentsTaken;
   readonly #monotonicMs = performance.now();
   readonly #wallMs = Date.now();
 
@@ -11,7 +15,7 @@ export class Moment {
   }
 
   isAfter(other: Moment): boolean {
-    return this.#monotonicMs > other.#monotonicMs;
+    return this.#serial > other.#serial;
   }
 }
 

@@ -5,6 +5,9 @@ import { decodePacket, type ToProcess } from '../wire/to-process.js';
 import type { Socket } from './socket.js';
 
 const FULL_PACKET_BYTES = 256 << 10;
+/** Frames come every 20 ms, so watchers that take much longer than this cannot be told of each. */
+const SLOW_WATCHERS_MS = 8;
+const GATHERING_MS = 5;
 
 export interface SessionListener {
   /** Returns the session's first message. */
@@ -15,7 +18,12 @@ export interface SessionListener {
   onCrashed(failure: unknown): void;
 }
 
-/** One WebSocket to one gateway. What is sent in one task travels in one packet. After `close`, nothing is heard of it. */
+/**
+ * One WebSocket to one gateway. What is sent in one task travels in one packet. After `close`, nothing is heard of it.
+ *
+ * A browser gives each packet a task of its own, and so would have a page render each frame, however far behind it is. So after a
+ * slow render the packets that have queued up are gathered, and handled in one task.
+ */
 export class Session {
   isWelcomed = false;
   silentTicks = 0;
@@ -28,6 +36,7 @@ export class Session {
   #bytesRead = 0;
   #fragments: Writer | undefined;
   #frameStartTick: number | undefined;
+  #gathering: { packets: Uint8Array[]; untilMs: number; timer: ReturnType<typeof setTimeout> } | undefined;
 
   constructor(
     readonly url: string,
@@ -37,8 +46,8 @@ export class Session {
     socket.binaryType = 'arraybuffer';
     socket.addEventListener('open', () => this.#isClosed || this.send(listener.hello()));
     socket.addEventListener('message', ({ data }) => this.#onPacket(new Uint8Array(data as ArrayBuffer)));
-    socket.addEventListener('error', () => this.#break('it could not be reached'));
-    socket.addEventListener('close', () => this.#break('it closed the connection'));
+    socket.addEventListener('error', () => this.#onEnd('it could not be reached'));
+    socket.addEventListener('close', () => this.#onEnd('it closed the connection'));
   }
 
   send(message: Uint8Array): void {
@@ -76,6 +85,43 @@ export class Session {
 
   #onPacket(packet: Uint8Array): void {
     this.unheardTicks = 0;
+    if (!this.#gathering) return this.#handleAll([packet]);
+    this.#gathering.packets.push(packet);
+    // The timers of a hidden page are late.
+    if (performance.now() >= this.#gathering.untilMs) this.#endGathering();
+  }
+
+  #onEnd(why: string): void {
+    this.#endGathering();
+    this.#break(why);
+  }
+
+  #handleAll(packets: readonly Uint8Array[]): void {
+    for (const packet of packets) this.#handle(packet);
+    const handledMs = performance.now();
+    // Watchers run in a microtask, and React renders in one that they queue.
+    queueMicrotask(() =>
+      queueMicrotask(() => {
+        const nowMs = performance.now();
+        if (this.#isClosed || nowMs - handledMs < SLOW_WATCHERS_MS) return;
+        this.#gathering ??= {
+          packets: [],
+          untilMs: nowMs + GATHERING_MS,
+          timer: setTimeout(() => this.#endGathering(), GATHERING_MS),
+        };
+      }),
+    );
+  }
+
+  #endGathering(): void {
+    if (!this.#gathering) return;
+    const { packets, timer } = this.#gathering;
+    this.#gathering = undefined;
+    clearTimeout(timer);
+    this.#handleAll(packets);
+  }
+
+  #handle(packet: Uint8Array): void {
     this.#bytesRead += packet.length;
     try {
       for (const message of decodePacket(packet)) {

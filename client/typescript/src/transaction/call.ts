@@ -1,3 +1,4 @@
+import { Moment } from '../connection/moment.js';
 import { ShareDeletedError, ShareUnavailableError, refusalFor } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Aborted, type AbortReason, type Outcome, type Refused, refused } from '../outcomes.js';
@@ -13,7 +14,7 @@ import type { Pass, Standing } from './admission.js';
 import { adopt } from './adoption.js';
 import type { Calls, LongRunning } from './calls.js';
 import { type Answer, Delivery } from './delivery.js';
-import { Draft, type Transaction } from './draft.js';
+import { Draft, type Ending, type Transaction } from './draft.js';
 import type { QueuePlace } from './kept-places.js';
 import type { Ticket, TurnWait } from './lines.js';
 import { Turn } from './turn.js';
@@ -22,16 +23,25 @@ import { Waiter } from './waiter.js';
 const BYTES_PER_MS = 10_000;
 /** An attempt that loses, a turn, and a second attempt. */
 const ROUND_TRIPS_FOR_A_RERUN = 3;
+/** An older id is replaced, so that an outcome is kept for as long as is promised. */
+const OLDEST_ID_MS = 60_000;
+/** A new id would cost the turn. */
+const OLDEST_ID_IN_A_TURN_MS = 10 * OLDEST_ID_MS;
+/** A shorter wait for a change may end before the usual probes have shown the view to be current. */
+const SHORT_WAIT_MS = 2000;
 
 /** How a step ended: with the call's outcome, or with nothing, if the body is to run again. */
 type Step<T> = Promise<Outcome<T> | undefined>;
 
 /** One transaction, from the first run of its body to its outcome. */
 export class Call<T> {
+  id: TransactionId;
   /** No attempt of this call can commit at or below this time. */
-  readonly earliestTime: number;
+  earliestTime: number;
+  hasSent = false;
   readonly waiter: Waiter;
 
+  readonly #began = new Moment();
   readonly #attempts = new Attempts();
   readonly #turn: Turn;
   readonly #lastSendAtMs: number;
@@ -55,19 +65,20 @@ export class Call<T> {
 
   constructor(
     private readonly calls: Calls,
-    private readonly id: TransactionId,
+    private readonly givenId: TransactionId | undefined,
     private readonly body: (tx: Transaction) => T,
     label: string,
     private readonly deadlineMs: number,
     private readonly onDurable?: (time: number) => void,
     private readonly longRunning?: LongRunning,
   ) {
+    this.id = givenId ?? calls.ids.mint();
     this.#outline = longRunning?.outline;
     this.earliestTime = calls.views.latest.time;
     this.waiter = new Waiter(deadlineMs);
     const marginMs = Math.min(deadlineMs / 10, TUNING.lastSendMarginMs);
     this.#lastSendAtMs = performance.now() + deadlineMs - marginMs;
-    this.#turn = new Turn(calls, id, label, this.#lastSendAtMs - marginMs, longRunning?.bodyMs ?? 0);
+    this.#turn = new Turn(calls, this.id, label, this.#lastSendAtMs - marginMs, longRunning?.bodyMs ?? 0);
   }
 
   async outcome(mustAdopt: boolean, token: number): Promise<Outcome<T>> {
@@ -162,27 +173,45 @@ export class Call<T> {
   async #runOnce(): Step<T> {
     const { connection, views } = this.calls;
     if (connection.state === 'closed') return connection.refusal();
+    this.#renewIdIfOld();
     if (this.#outline) return this.#claimOutlined(this.#outline);
     const tooLong = this.#turn.refusalIfTooLong();
     if (tooLong) return tooLong;
     const draft = new Draft(views.latest, this.id, ++this.#runs);
     const startMs = performance.now();
-    const result = draft.execute(this.body);
+    const ending = draft.execute(this.body);
     const runMs = (this.#lastRunMs = performance.now() - startMs);
     this.#bodyMs += runMs;
     this.#longestRunMs = Math.max(this.#longestRunMs, runMs);
-    const [lacking] = draft.unavailable;
-    if (lacking !== undefined) return refusedForLackOf(lacking);
-    if (!result) return this.#awaitChange(draft);
+    return this.#afterRun(draft, ending);
+  }
 
+  /** All earlier attempts have been denied, so nothing can commit under the old id. */
+  #renewIdIfOld(): void {
+    const { calls, id: oldId } = this;
+    const oldestMs = this.#turn.state === 'held' ? OLDEST_ID_IN_A_TURN_MS : OLDEST_ID_MS;
+    if (this.givenId !== undefined || calls.ids.ageMsOf(oldId) <= oldestMs) return;
+    [this.id, this.earliestTime] = [calls.ids.mint(), calls.views.latest.time];
+    this.#turn.rename(this.id);
+    calls.onRenamed(this, oldId);
+  }
+
+  /** What a body throws may rest on a stale copy. So its reads are sent like those of any other, and it is believed if they commit. */
+  async #afterRun(draft: Draft, ending: Ending<T> | undefined): Step<T> {
+    const { connection, views } = this.calls;
     const parts = draft.parts();
-    if (parts.length === 0) return this.#committed(result.value, draft.time, true);
+    const aside = parts.filter(({ share }) => views.isUnavailable(share)).map(({ share }) => draft.nameOf(share));
+    const [lacking] = [...draft.unavailable, ...aside];
+    if (lacking !== undefined) return this.#onLacking(lacking);
+    if (!ending) return draft.inDoubt ? this.#awaitEndOfDoubt(draft) : this.#awaitChange(draft, parts);
+
+    if (parts.length === 0) return this.#committed(valueOf(ending), draft.time, true);
     const refusal = this.#refusal(draft, parts);
     if (refusal) return refusal;
     if (performance.now() >= this.#lastSendAtMs) return this.#outOfTime();
-    if (!connection.isUp) {
+    if (!connection.isReadyForAttempts) {
       this.#setback = refused('unavailable', 'The cluster did not answer by the deadline.');
-      return this.#wait('inFlight', () => connection.isUp || this.#refusal(draft, parts));
+      return this.#wait('inFlight', () => connection.isReadyForAttempts || this.#refusal(draft, parts));
     }
     const readsAndWrites = parts.some(({ reads }) => reads.length > 0) && parts.some(({ writes }) => writes.length > 0);
     if (readsAndWrites && this.#turn.state !== 'held' && this.calls.admission.holdsBackForView(1)) {
@@ -191,13 +220,27 @@ export class Call<T> {
       this.#pass?.become('queued');
       return this.#awaitRoom(() => this.#refusal(draft, parts));
     }
-    return this.#submit(draft, parts, result.value);
+    return this.#submit(draft, parts, ending);
+  }
+
+  /** That the share is unavailable may be news from before a pause. */
+  async #onLacking(name: string): Step<T> {
+    const { connection, views } = this.calls;
+    const refusal = refusedForLackOf(name);
+    if (!connection.hasJustWoken) return refusal;
+    this.#standAside();
+    this.#setback = refusal;
+    const share = views.sessionShares().get(name) ?? 0;
+    const isBack = () => !views.isUnavailable(share) && !views.latest.unavailableShares.includes(name);
+    const outcome = await this.#wait('aside', () => isBack() || !connection.hasJustWoken);
+    return outcome ?? (isBack() || connection.state === 'closed' ? undefined : refusal);
   }
 
   /** Runs the outline in the body's place. What it did is only claimed, and never sent. */
   async #claimOutlined(outline: LongRunning['outline']): Step<T> {
     const draft = new Draft(this.calls.views.latest, this.id, 1);
-    if (!draft.execute(outline)) return this.#awaitChange(draft);
+    const ending = draft.execute(outline);
+    if (!ending || 'failure' in ending) return this.#afterRun(draft, ending);
     this.#outline = undefined;
     const parts = draft.parts();
     const [someKeyRead = { share: 0, key: '' }] = parts.flatMap(({ share, reads }) =>
@@ -213,7 +256,7 @@ export class Call<T> {
     return { id, number: this.#attempts.nextNumber, rank: this.#turn.rank, snapshot: time, heardThrough, parts };
   }
 
-  async #submit(draft: Draft, parts: Part[], value: T): Step<T> {
+  async #submit(draft: Draft, parts: Part[], ending: Ending<T>): Step<T> {
     const { calls, id } = this;
     const attempt = this.#attemptOf(draft, parts);
     const delivery = new Delivery(calls, this.#attempts, attempt);
@@ -224,6 +267,7 @@ export class Call<T> {
     if (unsendable) return unsendable;
 
     this.#delivery = delivery;
+    this.hasSent = true;
     this.#turn.onSubmit();
     delivery.start();
     // A large attempt is slow without any queue.
@@ -234,9 +278,9 @@ export class Call<T> {
       () =>
         delivery.answer ||
         (delivery.writesNothing && this.#refusal(draft, parts)) ||
-        // No gateway will take another copy, so only resolving the id can tell what became of an earlier one.
         (delivery.isDueAgain && draft.deletedShareOf(parts)),
     );
+    if (!delivery.answer && delivery.isDueAgain && draft.deletedShareOf(parts)) await this.#resolve(delivery);
     this.#delivery = undefined;
     calls.release(delivery.message.length);
 
@@ -244,6 +288,7 @@ export class Call<T> {
     const deleted = draft.deletedShareOf(parts);
     switch (answer?.kind) {
       case 'committed': {
+        const value = valueOf(ending);
         runGuarded(() => this.onDurable?.(answer.time), 'A Hawser onDurable listener failed. Its commit stands.');
         const isVisible = await this.#awaitVisible(answer.time, draft, parts);
         if (isVisible) calls.admission.onBack(Math.min(sentMs, performance.now()));
@@ -264,6 +309,19 @@ export class Call<T> {
     }
   }
 
+  /** No gateway will take another copy for a deleted share, so only resolving the id can tell what became of an earlier one. */
+  async #resolve(delivery: Delivery): Promise<void> {
+    const { requests } = this.calls;
+    let isAnswered = false;
+    const request = requests.send({ kind: 'resolve', id: this.id }, (reply) => {
+      isAnswered = true;
+      if (!(reply instanceof Error)) delivery.onResolved(reply);
+      this.waiter.check();
+    });
+    await this.waiter.until(() => isAnswered || delivery.answer);
+    requests.cancel(request);
+  }
+
   async #onDenied(draft: Draft, lost: Delivery, denial: Denial): Step<T> {
     const share = draft.nameOf(denial.share);
     switch (denial.reason) {
@@ -273,8 +331,7 @@ export class Call<T> {
         return this.#aborted(isBound ? 'outOfBounds' : 'guardFailed', share, denial.key);
       }
       case 'shareDeleted':
-        // A vote that is repeated from the ledger names no share.
-        throw new ShareDeletedError(share ?? lost.attempt.parts.map((part) => draft.nameOf(part.share)).join("' or '"));
+        throw await this.#awaitNotice(draft, lost.attempt.parts, denial.share);
       case 'fenced':
         return this.#aborted('fenced');
       case 'objectTooLarge':
@@ -302,6 +359,18 @@ export class Call<T> {
     }
   }
 
+  /** Its caller may create the share again at once, and must not be given the dead one. The notice follows the share's last commits. */
+  async #awaitNotice(draft: Draft, parts: readonly Part[], denied: number): Promise<ShareDeletedError> {
+    // A vote that is repeated from the ledger names no share.
+    const suspects = denied === 0 ? parts.map(({ share }) => share) : [denied];
+    const isClosed = () => suspects.some((share) => !this.calls.views.identityOf(share));
+    this.#standAside();
+    this.#pass?.become('aside');
+    if (!(await this.waiter.until(isClosed)) && suspects.length === 1) this.calls.dropDeleted(suspects[0]!);
+    const named = suspects.length > 1 ? draft.deletedShareOf(parts) : undefined;
+    return new ShareDeletedError(named ?? suspects.map((share) => draft.nameOf(share)).join("' or '"));
+  }
+
   /** Takes an attempt that has lost to another, or that is not even sent because it would. */
   #onConflict(draft: Draft, lost: Delivery, lostOn: ShareKey): Step<T> {
     this.#setback = this.#aborted('conflict', draft.nameOf(lostOn.share), lostOn.key);
@@ -314,7 +383,11 @@ export class Call<T> {
     const overrun = this.#turn.refusalIfOverrun(this.#lastRunMs);
     if (overrun) return overrun;
     const firstLossMs = (this.#firstLossMs ??= performance.now());
-    if (!this.#ticket && !this.longRunning && lostOn.share !== 0) {
+    if (this.longRunning || this.#lastRunMs > TUNING.slowRunMs) {
+      // Its turn may be put off for seconds, and the process's quick calls must not wait behind it.
+      this.#ticket?.leave();
+      this.#ticket = undefined;
+    } else if (!this.#ticket && lostOn.share !== 0) {
       const ticket = (this.#ticket = this.calls.lines.join(lostOn.share, lostOn.key, firstLossMs, () =>
         this.waiter.check(),
       ));
@@ -338,19 +411,37 @@ export class Call<T> {
     return outcome;
   }
 
-  #awaitChange(draft: Draft): Step<T> {
-    const { inDoubt } = draft;
+  /** That nothing has changed is said only if the reads are known to have been current at some time since the call began. */
+  async #awaitChange(draft: Draft, reads: Part[]): Step<T> {
+    const { calls } = this;
     this.#standAside();
-    this.#setback = this.#aborted(inDoubt ? 'inDoubt' : 'nothingChanged', inDoubt?.base.name, inDoubt?.doubtful);
+    const nothingChanged = (this.#setback = this.#aborted('nothingChanged'));
+    const isCurrent = () => reads.length === 0 || calls.views.latest.freshAt.isAfter(this.#began);
+    const needsCheck = !isCurrent() && this.#lastSendAtMs - performance.now() < SHORT_WAIT_MS;
+    const wait = this.#wait('aside', () => !draft.moveTo(calls.views.latest));
+    const [outcome, wasCurrent] = needsCheck ? await calls.checkDuring(wait, draft.time, reads) : [await wait, false];
+    this.#setback = refused('tooLate', 'What it waited for came too close to its deadline.');
+    return outcome === nothingChanged && !wasCurrent && !isCurrent() ? calls.staleView() : outcome;
+  }
+
+  #awaitEndOfDoubt(draft: Draft): Step<T> {
+    this.#standAsideForDoubt(draft.inDoubt?.base.name, draft.inDoubt?.doubtful);
     return this.#wait('aside', () => !draft.moveTo(this.calls.views.latest));
+  }
+
+  /** It keeps its rank, as the doubt is not its fault. */
+  #standAsideForDoubt(share: string | undefined, key: Key | undefined): void {
+    const { rank } = this.#turn;
+    this.#standAside();
+    this.#turn.rank = rank;
+    this.#setback = this.#aborted('inDoubt', share, key);
   }
 
   /** The doubt may not have reached this process yet, so it waits at least for one more frame. */
   #awaitSettling(share: string | undefined, key: Key): Step<T> {
     const { views } = this.calls;
     const atDenial = views.latest;
-    this.#standAside();
-    this.#setback = this.#aborted('inDoubt', share, key);
+    this.#standAsideForDoubt(share, key);
     const isSettled = () => views.latest.copies.get(share ?? '')?.firstInDoubt(key) === undefined;
     return this.#wait('aside', () => views.latest !== atDenial && isSettled());
   }
@@ -436,6 +527,11 @@ export class Call<T> {
     const conflict = share === undefined ? undefined : { share, key: describeKey(key) };
     return { status: 'aborted', id: this.id, reason, conflict };
   }
+}
+
+function valueOf<T>(ending: Ending<T>): T {
+  if ('failure' in ending) throw ending.failure;
+  return ending.value;
 }
 
 function refusedForLackOf(share: string): Refused {

@@ -1,14 +1,17 @@
 import type { Connection } from '../connection/connection.js';
 import type { Requests } from '../connection/requests.js';
 import { type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
+import { Attempts } from '../safety/attempts.js';
 import type { Shortcuts } from '../shortcut/shortcuts.js';
 import { TUNING } from '../tuning.js';
 import type { Views } from '../view/views.js';
+import type { Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import { Admission } from './admission.js';
+import { Breather } from './breather.js';
 import { Call } from './call.js';
-import type { Answer } from './delivery.js';
+import { type Answer, Delivery } from './delivery.js';
 import type { Transaction } from './draft.js';
 import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
@@ -55,6 +58,8 @@ export class Calls {
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();
+  readonly #checks = new Map<TransactionId, Delivery>();
+  readonly #breather = new Breather();
   #unansweredBytes = 0;
   #viewMoved = { time: 0, atMs: performance.now() };
   /** The latest commit for which a call has waited in vain to see it in the view. */
@@ -65,23 +70,23 @@ export class Calls {
     readonly shortcuts: Shortcuts,
     readonly requests: Requests,
     readonly views: Views,
-    private readonly ids: Ids,
+    readonly ids: Ids,
+    /** Closes a share that has been deleted, without waiting for the gateway's notice. */
+    readonly dropDeleted: (share: number) => void,
   ) {}
 
   async run<T>(
     body: (tx: Transaction) => T,
     options: TransactionOptions & { deadlineMs: number },
   ): Promise<Outcome<T>> {
-    if (this.#byId.size >= MAX_CALLS) return this.overloaded(`${MAX_CALLS} transactions are in progress already.`);
-    this.#review();
-    if (this.admission.defersBodies && this.admission.refuses(options.deadlineMs)) return this.refusalByAdmission();
-    if (options.id !== undefined && !this.ids.spend(options.id)) {
-      return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
+    const refusal = this.#refusalAtOnce(options.deadlineMs, options.id);
+    if (refusal) {
+      await this.#breather.afterUnsentCall();
+      return refusal;
     }
-    const id = options.id ?? this.ids.mint();
     const call = new Call(
       this,
-      id,
+      options.id,
       body,
       // The cut may go through a surrogate pair.
       (options.label ?? '').slice(0, MAX_LABEL_LENGTH).replace(/\p{Surrogate}/gu, ''),
@@ -89,16 +94,49 @@ export class Calls {
       options.onDurable,
       options.longRunning,
     );
-    this.#byId.set(id, call);
+    this.#byId.set(call.id, call);
     try {
-      const outcome = await call.outcome(!this.ids.isOwn(id), options.after ?? 0);
-      if (outcome.status === 'unknown') this.ids.onUnknown(id);
+      const outcome = await call.outcome(!this.ids.isOwn(call.id), options.after ?? 0);
+      if (outcome.status === 'unknown') this.ids.onUnknown(call.id);
       if (outcome.status === 'committed' && !outcome.visible)
         this.#overdueCommitTime = Math.max(this.#overdueCommitTime, outcome.time);
       return outcome;
     } finally {
-      this.#byId.delete(id);
+      this.#byId.delete(call.id);
+      if (!call.hasSent) await this.#breather.afterUnsentCall();
     }
+  }
+
+  #refusalAtOnce(deadlineMs: number, id: TransactionId | undefined): Refused | undefined {
+    if (this.#byId.size >= MAX_CALLS) return this.overloaded(`${MAX_CALLS} transactions are in progress already.`);
+    this.#review();
+    if (this.admission.defersBodies && this.admission.refuses(deadlineMs)) return this.refusalByAdmission();
+    if (id === undefined || this.ids.spend(id)) return undefined;
+    return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
+  }
+
+  /** Hears that a call has taken a new id, and a new earliest time with it. */
+  onRenamed(call: Call<unknown>, oldId: TransactionId): void {
+    this.#byId.delete(oldId);
+    this.#byId.set(call.id, call);
+  }
+
+  /** Asks the leaders once, while the wait lasts, whether some reads are current. Returns the wait's result, and whether they were. */
+  async checkDuring<T>(wait: Promise<T>, snapshot: number, parts: Part[]): Promise<[T, boolean]> {
+    const [id, attempts] = [this.ids.mint(), new Attempts()];
+    const check = new Delivery(this, attempts, {
+      id,
+      number: attempts.nextNumber,
+      rank: 0n,
+      snapshot,
+      heardThrough: 0,
+      parts,
+    });
+    this.#checks.set(id, check);
+    if (!check.oversize()) check.start();
+    const result = await wait;
+    this.#checks.delete(id);
+    return [result, check.answer?.kind === 'committed'];
   }
 
   /** Whether the view has stopped moving, or lags by more than the link's round trips explain. */
@@ -148,6 +186,7 @@ export class Calls {
 
   onMessage(message: Answer | Incoming<'turnGranted'>): void {
     this.#byId.get(message.id)?.onMessage(message);
+    if (message.kind === 'committed') this.#checks.get(message.id)?.onAnswer(message);
   }
 
   onRefusedByShortcut(refusal: Incoming<'refused'>): void {

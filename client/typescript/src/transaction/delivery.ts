@@ -78,6 +78,14 @@ export class Delivery {
     else this.answer = answer;
   }
 
+  /** Takes what resolving the id has told, which is as final as a verdict. */
+  onResolved({ resolution, time }: Incoming<'resolved'>): void {
+    const { id, number, rank } = this.attempt;
+    if (resolution === 'committed') this.onAnswer({ kind: 'committed', id, number, time });
+    if (resolution === 'nothingWritten')
+      this.onAnswer({ kind: 'denied', id, number, rank, denial: { reason: 'shareDeleted', share: 0, key: '' } });
+  }
+
   /** A shortcut's reason for a refusal need not hold at the main gateway. */
   onRefusedByShortcut({ number }: Incoming<'refused'>): void {
     if (!this.answer && this.attempts.onAnswer('refused', number)) this.resend();

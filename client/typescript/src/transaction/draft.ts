@@ -5,6 +5,7 @@ import { ShareWriter } from './share-writer.js';
 
 /** One run of a transaction's body. It is valid only until the body returns. */
 export interface Transaction extends ReadContext {
+  /** A call that has waited for over a minute gets a new one, unless you gave it its id. The outcome has the last. */
   readonly id: TransactionId;
   /** Counts the runs of the body, from 1. */
   readonly run: number;
@@ -74,11 +75,15 @@ export function requireOutsideBody(
   if (executing) throw (executing.misuse = new TypeError(why));
 }
 
+/** How a body ended that did not have to wait. */
+export type Ending<T> = { readonly value: T } | { readonly failure: unknown };
+
 /** A transaction's private work on one snapshot. */
 export class Draft extends TrackedReads implements Transaction {
   awaitsChange = false;
   misuse: Error | undefined;
   #isOver = false;
+  #hasFailed = false;
 
   constructor(
     snapshot: Snapshot,
@@ -88,8 +93,8 @@ export class Draft extends TrackedReads implements Transaction {
     super(snapshot);
   }
 
-  /** Returns the body's value, or nothing if the run has to wait and be repeated. */
-  execute<T>(body: (tx: Transaction) => T): { value: T } | undefined {
+  /** Returns how the body ended, or nothing if the run has to wait and be repeated. It throws only for a misuse. */
+  execute<T>(body: (tx: Transaction) => T): Ending<T> | undefined {
     executing = this;
     try {
       const value = body(this);
@@ -98,8 +103,8 @@ export class Draft extends TrackedReads implements Transaction {
       return this.#isStopped ? undefined : { value };
     } catch (failure) {
       if (this.misuse) throw this.misuse;
-      if (this.#isStopped) return undefined;
-      throw failure;
+      this.#hasFailed = true;
+      return this.#isStopped ? undefined : { failure };
     } finally {
       executing = undefined;
       this.#isOver = true;
@@ -120,9 +125,11 @@ export class Draft extends TrackedReads implements Transaction {
     return this.reader(share);
   }
 
+  /** Of a run that threw or waits, only the reads count. */
   parts(): Part[] {
+    const onlyReads = this.#hasFailed || this.#isStopped;
     return [...this.writers.values()]
-      .map((writer) => writer.toPart())
+      .map((writer) => (onlyReads ? { ...writer.toPart(), guards: [], writes: [] } : writer.toPart()))
       .filter(({ reads, guards, writes }) => reads.length + guards.length + writes.length > 0)
       .sort((a, b) => a.share - b.share);
   }

@@ -53,6 +53,11 @@ export class Ids {
     return this.#ownOrigins.has(origin) ? this.#unused.delete(id) : remember(this.#usedForOthers, id);
   }
 
+  /** Returns how far the id's birth lies behind the cluster's time. */
+  ageMsOf(id: TransactionId): number {
+    return (this.#loggedTime - parseId(id).birth) / 1000;
+  }
+
   /** Tells whether this process minted the id. No other can use that without adopting it. */
   isOwn(id: TransactionId): boolean {
     return this.#ownOrigins.has(parseId(id).origin);

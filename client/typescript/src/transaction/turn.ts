@@ -37,7 +37,7 @@ export class Turn {
 
   constructor(
     private readonly calls: Calls,
-    private readonly id: TransactionId,
+    private id: TransactionId,
     private readonly label: string,
     /** Leaders pass it over after this, when it could no longer use a turn. */
     private readonly waitsUntilMs: number,
@@ -120,6 +120,13 @@ export class Turn {
     calls.shortcuts.stopCarrying(id);
     this.state = 'none';
     this.rank = 0n;
+  }
+
+  /** Goes on under another id, at the same rank. */
+  rename(id: TransactionId): void {
+    const { rank } = this;
+    this.end();
+    [this.id, this.rank] = [id, rank];
   }
 
   #tooSlow(neededMs: number): Refused {

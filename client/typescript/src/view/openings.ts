@@ -17,6 +17,9 @@ interface Opening {
   /** The names as they were given. Each gets a handle, also if it is repeated. */
   readonly asked: readonly string[];
   readonly create: boolean;
+  readonly began: Moment;
+  /** The names that the gateway has not been asked for since it began. Their copies are current only in a view that is fresher. */
+  readonly perhapsStale: Set<string>;
   /** Takes a failure, or else the shares that were asked for. */
   end(result: Error | ShareIdentity[]): void;
 }
@@ -47,7 +50,10 @@ export class Openings {
     return this.#askedFor.size > 0;
   }
 
-  /** Resolves once all the shares are in the latest snapshot. The time in which frames are arriving does not count. */
+  /**
+   * Resolves once the latest snapshot has all the shares, with every commit that was confirmed before the call. The time in which frames
+   * are arriving does not count.
+   */
   open(names: readonly string[], create: boolean, timeoutMs: number): Promise<ShareIdentity[]> {
     return new Promise((resolve, reject) => {
       names.forEach(requireWellFormed);
@@ -58,8 +64,8 @@ export class Openings {
         this.#closeUnwanted(names);
         reject(result);
       };
-      const opening = { names: [...new Set(names)], asked: names, create, end };
       const [began, downloadsBeforeMs] = [new Moment(), this.#downloadsMs];
+      const opening = { names: [...new Set(names)], asked: names, create, began, perhapsStale: new Set(names), end };
       const expire = () => {
         const leftMs = timeoutMs - began.elapsedMs() + this.#downloadsMs - downloadsBeforeMs;
         if (leftMs >= 1) timer = after(this.#downloadBegan ? timeoutMs : leftMs, expire);
@@ -68,7 +74,16 @@ export class Openings {
       let timer = after(timeoutMs, expire);
       this.#waiting.add(opening);
       this.#advance(opening);
+      if (opening.perhapsStale.size > 0) this.connection.probeEarly();
     });
+  }
+
+  /** Takes one more handle on a share that has one and is in the latest snapshot, however old that is. */
+  holdAgain(name: string): ShareIdentity | undefined {
+    const [users, copy] = [this.#users.get(name), this.views.latest.copies.get(name)];
+    if (!users || !copy) return undefined;
+    this.#users.set(name, users + 1);
+    return copy.identity;
   }
 
   /** Hears that some of a frame has come. */
@@ -86,12 +101,13 @@ export class Openings {
     return this.#pastDownloadsMs + (this.#downloadBegan?.elapsedMs() ?? 0);
   }
 
-  /** Gives up one handle, and closes the share if that was the last. */
+  /** Gives up one handle, and closes the share if that was the last and no open awaits it. */
   release({ name, isDeleted }: ShareIdentity): void {
     if (isDeleted) return;
     const left = this.#users.get(name)! - 1;
     if (left > 0) this.#users.set(name, left);
-    else this.#close(name);
+    else this.#users.delete(name);
+    this.#closeUnwanted([name]);
   }
 
   /** Closes a share, whoever is using it. */
@@ -117,6 +133,7 @@ export class Openings {
   #advance(opening: Opening): void {
     if (this.connection.state === 'closed') return opening.end(new RefusedError(this.connection.refusal()));
     if (opening.names.every((name) => this.views.latest.copies.has(name))) {
+      if (opening.perhapsStale.size > 0 && !this.views.latest.freshAt.isAfter(opening.began)) return;
       for (const name of opening.asked) this.#users.set(name, (this.#users.get(name) ?? 0) + 1);
       return opening.end(opening.asked.map((name) => this.views.latest.reader(name).identity));
     }
@@ -156,6 +173,7 @@ export class Openings {
   #ask(names: string[], opening: Opening): void {
     this.beforeAsking();
     for (const name of names) this.#askedFor.add(name);
+    for (const { perhapsStale } of this.#waiting) for (const name of names) perhapsStale.delete(name);
     const onEnd = (reply: Incoming<'opened'> | Error) => {
       for (const name of names) this.#askedFor.delete(name);
       if (reply instanceof Error) {

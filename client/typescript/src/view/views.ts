@@ -88,6 +88,11 @@ export class Views {
     this.#stagedCatchUp = true;
   }
 
+  /** Tells whether the frames go on without a share. The latest snapshot may still have it. */
+  isUnavailable(id: number): boolean {
+    return this.#unavailable.has(id);
+  }
+
   /** Returns the identity of one of the session's shares. */
   identityOf(id: number): ShareIdentity | undefined {
     return (this.#received.get(id) ?? this.#staged.get(id) ?? this.#unavailable.get(id)?.copy)?.identity;
@@ -145,7 +150,13 @@ export class Views {
     this.#findPartialCommits();
     this.dropStaged();
     this.#showThoseThatAreBack();
-    if (!this.isHeldBack) this.#publish();
+    if (!this.isHeldBack && !this.#wouldLoseAllShares) this.#publish();
+  }
+
+  /** The last shares are set aside only to make way for an open, which may yet fail. */
+  get #wouldLoseAllShares(): boolean {
+    const isUnavailable = (share: number) => this.#unavailable.has(share);
+    return this.#unavailable.size > 0 && this.latest.copies.size > 0 && this.receivedShares.every(isUnavailable);
   }
 
   #readEntry(share: number, input: Reader) {

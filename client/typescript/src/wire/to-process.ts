@@ -16,7 +16,7 @@ const PROBLEMS = [
   'tryElsewhere',
   'lostHistory',
 ] as const;
-const DENIALS = [
+export const DENIALS = [
   'conflict',
   'blocked',
   'inDoubt',

@@ -9,7 +9,7 @@ import { SOME_ID } from './scripted-gateway.js';
 
 export const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
 
-type Sent = ReturnType<typeof readSent>;
+export type Sent = ReturnType<typeof readSent>;
 export type SentOf<Kind extends Sent['kind']> = Extract<Sent, { kind: Kind }>;
 
 /** One of several gateways in fake time. It welcomes and answers probes by itself, and says all else only when a test tells it to. */

@@ -6,6 +6,7 @@ import { Writer } from '../../src/kernel/writer.js';
 import { type Change, writeWrite } from '../../src/kernel/writes.js';
 import { encodeObject } from '../../src/values/objects.js';
 import { writeId } from '../../src/wire/id.js';
+import { readSent, type Sent, type SentOf } from './scripted-cluster.js';
 
 export const SOME_ID = '00000000-0000000000000007-0000000000000001';
 
@@ -60,6 +61,17 @@ export class ScriptedGateway {
     return hello.varint();
   }
 
+  /** Returns the messages of one kind that the process has sent in the current session. */
+  sent<Kind extends Sent['kind']>(kind: Kind): SentOf<Kind>[] {
+    const all = this.packets.flatMap((packet) => new Reader(packet).all(readSent));
+    return all.filter((message): message is SentOf<Kind> => message.kind === kind);
+  }
+
+  /** The number of the last probe that the process has sent. */
+  get lastProbe(): number {
+    return this.sent('probe').at(-1)!.number;
+  }
+
   /** Waits for the process to dial, and lets it in. */
   async welcome(cluster = 42n): Promise<void> {
     await vi.advanceTimersByTimeAsync(100);
@@ -105,6 +117,17 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(31).varint(request).varint(share).varint(1).varint(1));
   }
 
+  /** Answers a request to resolve an id. Without a time, it wrote nothing. */
+  resolved(request: number, time = 0): Promise<void> {
+    return this.#say(
+      new Writer()
+        .byte(12)
+        .varint(request)
+        .byte(time > 0 ? 0 : 1)
+        .varint(time),
+    );
+  }
+
   refuseRequest(request: number): Promise<void> {
     return this.#say(new Writer().byte(3).varint(request).byte(8).string('Not now.'));
   }
@@ -114,8 +137,8 @@ export class ScriptedGateway {
   }
 
   /** Ends a frame, and says in the same packet that a share has been deleted. */
-  endFrameAndDelete(view: number, share: number): Promise<void> {
-    return this.#say(new Writer().byte(7).varint(view).varint(0).byte(33).varint(1).varint(share));
+  endFrameAndDelete(view: number, share: number, probe = 0): Promise<void> {
+    return this.#say(new Writer().byte(7).varint(view).varint(probe).byte(33).varint(1).varint(share));
   }
 
   bookmark(group: number, era: bigint, index: number): Promise<void> {
@@ -146,9 +169,9 @@ export class ScriptedGateway {
   }
 
   /** Says that an attempt has lost on a slot of the yard. The reason is as on the wire, where 0 is a conflict. */
-  deny(id: TransactionId, slot: string, rank: number, reason = 0, attempt = 1): Promise<void> {
+  deny(id: TransactionId, slot: string, rank: number, reason = 0, attempt = 1, share = 1): Promise<void> {
     return this.#say(
-      writeId(new Writer().byte(9), id).varint(attempt).varint(rank).byte(reason).varint(1).key(slotKey(slot)),
+      writeId(new Writer().byte(9), id).varint(attempt).varint(rank).byte(reason).varint(share).key(slotKey(slot)),
     );
   }
 
@@ -163,6 +186,11 @@ export class ScriptedGateway {
   /** Shows that the gateway is alive, and answers no probe. */
   pulse(...unavailable: number[]): Promise<void> {
     return this.pulseFor(0, ...unavailable);
+  }
+
+  /** Tells the cluster's time, in answer to the probe. */
+  pulseAt(time: number, probe: number): Promise<void> {
+    return this.#say(new Writer().byte(13).varint(probe).varint(time).varint(0));
   }
 
   pulseFor(probe: number, ...unavailable: number[]): Promise<void> {

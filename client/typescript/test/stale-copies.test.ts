@@ -1,0 +1,125 @@
+import { describe, expect, test, vi } from 'vitest';
+import type { Transaction } from '../src/index.js';
+import { parseId } from '../src/wire/id.js';
+import { useCluster } from './support/cluster.js';
+import { pass } from './support/scripted-cluster.js';
+import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+
+const [YARD, SHIP, RAIL] = [1, 2, 3];
+const HOUR_MS = 3_600_000;
+
+describe('on a real cluster', () => {
+  const cluster = useCluster('plain');
+
+  /** Has a put confirmed to another process, which has not reached this one. */
+  async function missAPut(share: string) {
+    const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
+    const slots = (await late.create(share)).map<string>('slots');
+    await other.open(share);
+    proxy.hold('toProcess');
+    await other.transact((tx) => slots.put(tx, 'a', 'box'));
+    return { late, proxy, slots };
+  }
+
+  test.for(['body', 'outline'])('a %s that throws on a stale copy runs again', async (which) => {
+    const { late, proxy, slots } = await missAPut(which);
+    const body = (tx: Transaction) => slots.require(tx, 'a');
+
+    const value = late.transact(body, which === 'outline' ? { longRunning: { bodyMs: 100, outline: body } } : {});
+    proxy.heal();
+
+    expect(await value).toBe('box');
+  });
+
+  test('a second open waits for what was confirmed before it', async () => {
+    const { late, proxy, slots } = await missAPut('second');
+
+    const opening = late.open('second');
+    proxy.heal();
+    await opening;
+
+    expect(slots.get(late.snapshot(), 'a')).toBe('box');
+  });
+});
+
+test('an open does not take the answer to an earlier one for current', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  hawser.open('rail').catch(() => {});
+  await pass(100);
+  const onOpen = vi.fn();
+  void hawser.open('rail').then(onOpen);
+  await pass(250);
+
+  await gateway.opened(2, RAIL);
+  await gateway.endFrame(200);
+  expect(onOpen).not.toHaveBeenCalled();
+  await gateway.endFrame(300, gateway.lastProbe);
+  expect(onOpen).toHaveBeenCalled();
+});
+
+describe('a wait for a change', () => {
+  async function startWaiting() {
+    const { gateway, hawser, yard } = await ScriptedGateway.start();
+    const body = (tx: Transaction) => (yard.has(tx, 'a') ? yard.delete(tx, 'a') : tx.awaitChange());
+    const outcome = hawser.tryTransact(body, { deadlineMs: 500 });
+    await pass(300);
+    return { gateway, outcome: () => pass(200).then(() => outcome) };
+  }
+
+  test('blames the view if that may be from before the call', async () => {
+    const { outcome } = await startWaiting();
+
+    expect(await outcome()).toMatchObject({ status: 'refused', reason: 'staleView' });
+  });
+
+  test('says that nothing changed if a fresh frame shows that', async () => {
+    const { gateway, outcome } = await startWaiting();
+    await gateway.endFrame(200, gateway.lastProbe);
+
+    expect(await outcome()).toMatchObject({ status: 'aborted', reason: 'nothingChanged' });
+  });
+
+  test('says that nothing changed if the leader confirms its reads', async () => {
+    const { gateway, outcome } = await startWaiting();
+    await gateway.commit(gateway.sent('submit')[0]!.id, 100);
+
+    expect(await outcome()).toMatchObject({ status: 'aborted', reason: 'nothingChanged' });
+  });
+
+  test('does not say so if the change came too late to be used', async () => {
+    const { gateway, outcome } = await startWaiting();
+    await pass(190);
+    await gateway.entry(YARD, 150, putSlot('a', 'box'));
+    await gateway.endFrame(200, gateway.lastProbe);
+
+    expect(await outcome()).toMatchObject({ status: 'refused', reason: 'tooLate' });
+  });
+});
+
+test('after a long pause nothing is sent until the time is known, and then under a new id', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  const [oldProbe, now] = [gateway.lastProbe, 2 * HOUR_MS * 1000];
+  vi.setSystemTime(Date.now() + 2 * HOUR_MS);
+  const outcome = hawser.tryTransact((tx) => ship.put(tx, 'a', 'box'));
+
+  await gateway.pulseAt(150, oldProbe);
+  expect(gateway.sent('submit')).toEqual([]);
+  await gateway.pulseAt(now, gateway.lastProbe);
+  await pass(250);
+
+  const { id } = gateway.sent('submit')[0]!;
+  expect(parseId(id).birth).toBeGreaterThanOrEqual(now);
+  await gateway.commitAll([id], now + 1);
+  expect(await outcome).toMatchObject({ status: 'committed', id });
+});
+
+test('a call that has long waited for a change is sent under a new id', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  const now = 2 * HOUR_MS * 1000;
+  void hawser.tryTransact((tx) => (ship.has(tx, 'a') ? ship.delete(tx, 'a') : tx.awaitChange()));
+
+  await gateway.entry(SHIP, now, putSlot('a', 'box'));
+  await gateway.endFrame(now);
+
+  expect(parseId(gateway.sent('submit')[0]!.id).birth).toBeGreaterThanOrEqual(now);
+});
