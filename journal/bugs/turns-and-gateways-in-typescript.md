@@ -6,7 +6,7 @@ Reports: K43. Harm: broken promise. State: partly fixed.
 
 **Cause.** A wait for a doubt dropped the rank. A slow call held its process's line. A body blocks the only thread, so no probe is sent. The message that names other gateways is not used for dialling.
 
-**Fix.** The rank is kept, and a call whose body took over 100 ms holds no line. The other two were not tried. After a body of 10 s the attempt is sent in a new session, and keeping the old one needs a gateway that allows for a long turn. Other gateways should be dialled as far as the option `shortcuts` allows, after a whole pass over the given ones has failed.
+**Fix.** The rank is kept, and a call whose body took over 250 ms holds no line. The other two were not tried. After a body of 10 s the attempt is sent in a new session, and keeping the old one needs a gateway that allows for a long turn. Other gateways should be dialled as far as the option `shortcuts` allows, after a whole pass over the given ones has failed.
 
 **Cost.** None.
 

@@ -20,7 +20,7 @@ export const TUNING = {
   /** What a lease has to spare. A process that asked for more than others do would count as slow beside them. */
   spareLeaseMs: 10,
   /** A body that takes longer is slow, and its turns may be put off. */
-  slowRunMs: 100,
+  slowRunMs: 250,
   /** How many keys and ranges a first turn claims at most. It doubles with each turn that the call loses. */
   mostClaims: 16_384,
 } as const;

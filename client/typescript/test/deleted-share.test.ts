@@ -1,10 +1,10 @@
 import { describe, expect, test, vi } from 'vitest';
 import { follow, NoSuchShareError, type Ref, ShareDeletedError } from '../src/index.js';
-import { DENIALS } from '../src/wire/to-process.js';
 import { useCluster } from './support/cluster.js';
 import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
 const [YARD, SHIP, NEXT_SHIP] = [1, 2, 3];
+const SHARE_DELETED = 13;
 
 describe('on a real cluster', () => {
   const cluster = useCluster('plain');
@@ -119,7 +119,7 @@ test.for(['comes', 'is late'])(
   'a caller that is told of a deletion gets a new share when the notice %s',
   async (notice) => {
     const { gateway, hawser, ship } = await ScriptedGateway.start();
-    const [id, SHARE_DELETED] = [hawser.newTransactionId(), DENIALS.indexOf('shareDeleted')];
+    const id = hawser.newTransactionId();
     const created = hawser
       .transact((tx) => ship.put(tx, 'a', 'box'), { id, deadlineMs: 500 })
       .catch(() => hawser.create('ship'));

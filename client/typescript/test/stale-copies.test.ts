@@ -21,7 +21,7 @@ describe('on a real cluster', () => {
     return { late, proxy, slots };
   }
 
-  test.for(['body', 'outline'])('a %s that throws on a stale copy runs again', async (which) => {
+  test.for(['body', 'outline'])('the %s that throws on a stale copy runs again', async (which) => {
     const { late, proxy, slots } = await missAPut(which);
     const body = (tx: Transaction) => slots.require(tx, 'a');
 

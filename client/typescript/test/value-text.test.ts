@@ -1,5 +1,6 @@
 import { expect, test } from 'vitest';
 import { Decimal, Duration, Instant, Uuid } from '../src/index.js';
+import { decodeValue, encodeValue } from '../src/values/values.js';
 
 test.each([
   [new Instant(1_800_000_000), '2027-01-15T08:00:00Z'],
@@ -14,4 +15,17 @@ test.each([
 ])('%o is %s as text and in JSON', (value, text) => {
   expect(`${value}`).toBe(text);
   expect(JSON.stringify(value)).toBe(`"${text}"`);
+});
+
+/** Returns a decimal as a program reads it that still declares its field a number. */
+const widened = (text: string) => decodeValue(encodeValue(new Decimal(text))) as number;
+
+test('a number that has been widened to a decimal still adds up, or fails if it does not fit', () => {
+  expect(['5', '12.50', '-1E+3', '0.00'].map((text) => widened(text) + 1)).toEqual([6, 13.5, -999, 1]);
+  for (const text of ['9007199254740993', '1E+400', '1E-400']) expect(() => widened(text) + 1).toThrow(RangeError);
+});
+
+// This is still open. See journal/bugs/a-widened-number-in-typescript.md.
+test.fails('a number that has been widened to a decimal is still strictly equal to itself', () => {
+  expect(widened('5')).toBe(5);
 });

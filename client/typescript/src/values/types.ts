@@ -88,6 +88,13 @@ export class Decimal {
     if (!/^-?\d+(\.\d+)?(E[+-]\d+)?$/.test(text)) throw new TypeError(`'${text}' is not a decimal.`);
   }
 
+  /** Lets a program compute with a field that was a number before it was widened. It throws if no number is the same. */
+  valueOf(): number {
+    const number = Number(this.text);
+    if (Number.isFinite(number) && digitsOf(number.toExponential()) === digitsOf(this.text)) return number;
+    throw new RangeError(`The decimal ${this.text} does not fit a number. Compute with its text.`);
+  }
+
   toString(): string {
     return this.text;
   }
@@ -119,6 +126,9 @@ function checkNanos(nanos: number): void {
   if (!Number.isInteger(nanos) || nanos < 0 || nanos >= 1e9)
     throw new RangeError(`${nanos} ns is no part of a second.`);
 }
+
+/** Returns the significant digits of a number's text. */
+const digitsOf = (text: string): string => text.replace(/e.*|\D/gi, '').replace(/^0+|0+$/g, '');
 
 function fractionOf(nanos: number): string {
   return nanos === 0 ? '' : `.${String(nanos).padStart(9, '0').replace(/0+$/, '')}`;

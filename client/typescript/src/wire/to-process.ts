@@ -16,7 +16,7 @@ const PROBLEMS = [
   'tryElsewhere',
   'lostHistory',
 ] as const;
-export const DENIALS = [
+const DENIALS = [
   'conflict',
   'blocked',
   'inDoubt',

@@ -1,0 +1,15 @@
+# A number that is widened to a decimal is joined as text, in TypeScript
+
+Reports: C16. Harm: broken promise. State: partly fixed.
+
+**How it showed.** After a Java program has widened a field to `BigDecimal`, an old TypeScript program reads a `Decimal` where it declares a number. `fee + 1` gave the text `51` for a fee of 5.
+
+**Cause.** TypeScript's types do not exist at run time, so a value is read as what is stored.
+
+**Fix.** `Decimal.valueOf` gives the number if it fits, and otherwise throws. It is still an object to `===` and `typeof`. Reading such decimals as numbers would break every program that declares a `Decimal`, so the rest needs types that are declared at run time.
+
+**Cost.** Joining a `Decimal` to a string with `+` now gives the number's text. A template string still gives the decimal's.
+
+**Test.** `value-text.test.ts`, "a number that has been widened to a decimal still adds up", which failed before the fix. The test after it is expected to fail. The report had no reproduction for TypeScript.
+
+**For users.** An old TypeScript program can compute with a number that has been widened to `BigDecimal`, but it is an object to `===` and `typeof`.
