@@ -3,23 +3,35 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Hawser } from '@hawser/client';
 import { WebSocket } from 'ws';
+import { Reader } from '../../dist/kernel/reader.js';
+import { readBookmark } from '../../dist/wire/bookmark.js';
+import { decodePacket } from '../../dist/wire/to-process.js';
 
 const [name, ...addresses] = process.argv.slice(2);
 const SHORTCUT_HELLO = 13;
-const COMMITTED = 8;
+const BOOKMARKS_OF_HELLO = 41;
 const report = { taken: [], notApplied: [], faults: [] };
 let verdictsByShortcut = 0;
 
-/** Counts the commits that a shortcut confirms. Such a verdict nearly always starts its packet. */
+function isShortcutHello(packet) {
+  const input = new Reader(packet);
+  if (packet[0] === BOOKMARKS_OF_HELLO) (input.byte(), input.list(readBookmark));
+  return input.byte() === SHORTCUT_HELLO;
+}
+
+/** Counts the commits that a shortcut confirms. */
 function openSocket(url) {
   const socket = new WebSocket(url);
   const send = socket.send.bind(socket);
   let isShortcut;
   socket.send = (packet) => {
-    isShortcut ??= packet[0] === SHORTCUT_HELLO;
+    isShortcut ??= isShortcutHello(packet);
     send(packet);
   };
-  socket.on('message', (packet) => (verdictsByShortcut += isShortcut && new Uint8Array(packet)[0] === COMMITTED));
+  socket.on('message', (packet) => {
+    if (isShortcut)
+      verdictsByShortcut += decodePacket(new Uint8Array(packet)).filter(({ kind }) => kind === 'committed').length;
+  });
   return socket;
 }
 

@@ -396,14 +396,18 @@ async function sendPilot() {
     }
     pilot.onChanges(snapshot, changes, [...port, ...watched.values()], deleted);
   });
-  const visit = (ship) => {
+  const visit = async (ship) => {
     const kind = dice.below(4);
     const block = port[dice.below(port.length)];
-    return pilot.run('VISIT', dice.below(4) === 0 ? { deadlineMs: 1 + dice.below(200) } : {}, (calls) => {
+    const ended = await pilot.run('VISIT', dice.below(4) === 0 ? { deadlineMs: 1 + dice.below(200) } : {}, (calls) => {
       if (kind < 2) calls.get(ship, 'note');
       if (kind > 0) calls.put(ship, 'note', 'visited');
       if (kind < 3) calls.add(block, 'tally', 1);
     });
+    // Otherwise the next open of the name would give this share again.
+    if (ended.reason === 'DELETED')
+      probed('OLD_HANDLES', `visit to ${ship.number}`, 'deleted: true', `deleted: ${ship.share.isDeleted}`);
+    return ended;
   };
   for (const shipName of [`${prefix}ship/a`, `${prefix}ship/b`]) {
     let share, ship, lastShip;
