@@ -75,6 +75,7 @@ public final class Server {
     private final Heartbeats heartbeats;
     private final Membership membership;
     private final Survey survey;
+    private final Witnesses witnesses;
     private final Deletions deletions;
     private final Placer placer;
     private final ServerCatalog catalog;
@@ -135,14 +136,11 @@ public final class Server {
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
                 heap,
                 world.meters());
-        replicas = self.store()
+        ReplicaHost host = self.store() ? openLogs(settings, world) : null;
+        witnesses = new Witnesses(control, courier, host, heartbeats.run());
+        replicas = host != null
                 ? new LocalReplicas(
-                        control,
-                        placer,
-                        openLogs(settings, world),
-                        services,
-                        world.meters(),
-                        loops(world, "store-", settings.storeLoops()))
+                        control, placer, host, services, world.meters(), loops(world, "store-", settings.storeLoops()))
                 : null;
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
@@ -255,11 +253,10 @@ public final class Server {
                 control.client(),
                 deletions,
                 survey,
+                witnesses,
                 this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
-        if (replicas != null) {
-            control.copy().onSaved(directory -> replicas.reconcile());
-        }
+        control.copy().onSaved(directory -> reconcile());
         if (saved != null) {
             control.copy().resume(saved);
         }
@@ -277,9 +274,8 @@ public final class Server {
         if (membership.isRemoved()) {
             shutdown.drainGateway();
         }
-        if (replicas != null) {
-            replicas.reconcile();
-        }
+        witnesses.tick();
+        reconcile();
         if (gateway != null) {
             gateway.hear(catalog.gatewayLoads());
         }
@@ -291,6 +287,12 @@ public final class Server {
                 && membership.isMember()
                 && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout()))
                 && (gateway == null || gateway.isReady());
+    }
+
+    private void reconcile() {
+        if (replicas != null && witnesses.mayStartReplicas()) {
+            replicas.reconcile();
+        }
     }
 
     private void saveTime() {

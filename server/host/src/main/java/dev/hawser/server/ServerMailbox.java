@@ -21,6 +21,7 @@ record ServerMailbox(
         DirectoryClient client,
         Deletions deletions,
         Survey survey,
+        Witnesses witnesses,
         Consumer<Outage> forceRejoin)
         implements Courier.Handler<ToServer> {
 
@@ -35,6 +36,10 @@ record ServerMailbox(
             heartbeats.onAlive(from, alive);
         } else if (message instanceof ToServer.Gaps gaps) {
             paths.onGaps(from, gaps);
+        } else if (message instanceof ToServer.Flushed flushed) {
+            witnesses.onFlushed(from, flushed);
+        } else if (message instanceof ToServer.Remembered remembered) {
+            witnesses.onRemembered(from, remembered);
         } else if (message instanceof ToServer.Forward forward) {
             paths.onForward(from, forward);
         } else if (message instanceof ToServer.AskDirectory ask) {

@@ -2,6 +2,7 @@ package dev.hawser.replication;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.log.Position;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,6 +20,15 @@ public interface ReplicaHost {
      *     earlier, so a group starts from empty disks only while this is {@link Position#START}
      */
     Replica start(int group, List<Integer> founders, Position floor, Loop loop, StateMachine machine);
+
+    /** Returns how many flushes the log has synced in its life. It is lower after a start only if the disk has lost some. */
+    long syncedFlushes();
+
+    /** Notes that the groups on the disk may lack confirmed data, and runs the task on the log's loop once that is durable. */
+    void markIncomplete(Runnable whenSynced);
+
+    /** Stops all replicas, as a failure of the disk would. */
+    void fail(IOException cause);
 
     /** Stops all replicas and closes the files. Any thread may call it. */
     CompletableFuture<Void> close();

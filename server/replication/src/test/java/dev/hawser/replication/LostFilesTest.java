@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that have lost something, though all that is left on them can be read. */
 class LostFilesTest {
@@ -72,7 +73,9 @@ class LostFilesTest {
     @Test
     void logsThatHaveLostTheirOldestSegmentsStopAQuietGroup() throws IOException {
         var cluster = new Cluster(1, 3, 3, 2, ReplicationSettings.tiny()).start();
-        cluster.commit(1, 40, 300);
+        cluster.commit(310);
+        cluster.runMillis(1_000);
+        cluster.commit(1, 25, 300);
         for (Node node : cluster.nodes()) {
             node.crash();
             List<String> segments = node.disk().namesLike(SEGMENTS);
@@ -159,6 +162,18 @@ class LostFilesTest {
         cluster.node(1).restartWith(old.get(0));
         cluster.node(2).restartWith(old.get(1));
         cluster.network().heal();
+
+        assertStaysStopped(cluster);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/old-copies-start-a-stopped-group.md", withExceptions = AssertionError.class)
+    void oldSnapshotsOfAllVolumesStopTheGroup() {
+        var cluster = Cluster.of(3);
+        List<MemoryDisk> old =
+                cluster.nodes().stream().map(node -> node.disk().copy()).toList();
+        cluster.commit(10);
+        cluster.nodes().forEach(node -> node.restartWith(old.get(node.id() - 1)));
 
         assertStaysStopped(cluster);
     }

@@ -161,6 +161,27 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /**
+     * A store's word on how far its disk has got, in a cluster with one replica.
+     *
+     * @param flushes how many flushes its log has synced, or 0 while it does not trust its disk
+     * @param asks whether it wants a {@code Remembered}
+     */
+    record Flushed(long run, long flushes, boolean asks) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(50).writeLong(run).writeVarint(flushes).writeBoolean(asks);
+        }
+    }
+
+    /** Tells a run of a store what the sender last heard in a {@code Flushed} of an earlier run, or 0. */
+    record Remembered(long run, long flushes) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(51).writeLong(run).writeVarint(flushes);
+        }
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -187,6 +208,8 @@ public sealed interface ToServer extends Message {
                         new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
             case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
+            case 50 -> new Flushed(in.readLong(), in.readVarint(), in.readBoolean());
+            case 51 -> new Remembered(in.readLong(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

@@ -142,7 +142,7 @@ final class SurveyedGroup {
                 .toList();
         if (incomplete.size() > entry.wanted().size() / 2) {
             return Optional.of(
-                    ("group %d stays stopped, because servers %s have dropped damaged data or run on copied folders, and so confirmed"
+                    ("group %d stays stopped, because servers %s have dropped damaged data or run on copied folders or old disks, and so confirmed"
                                     + " commits may be lost. Restore a backup, or go on from the most complete log with 'hawser"
                                     + " force-rejoin --group %d'. See 'When most replicas are damaged' in docs/operations.md")
                             .formatted(entry.number(), incomplete, entry.number()));

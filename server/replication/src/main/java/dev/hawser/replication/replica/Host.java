@@ -107,6 +107,21 @@ public final class Host implements ReplicaHost {
     }
 
     @Override
+    public long syncedFlushes() {
+        return wal.syncedSequence();
+    }
+
+    @Override
+    public void markIncomplete(Runnable whenSynced) {
+        wal.markAllIncomplete(whenSynced);
+    }
+
+    @Override
+    public void fail(IOException cause) {
+        guarded.fail(cause);
+    }
+
+    @Override
     public synchronized Replica start(
             int group, List<Integer> founders, Position floor, Loop loop, StateMachine machine) {
         invariant(!running.containsKey(group), "group %s runs once", group);

@@ -42,6 +42,7 @@ public final class WriteAheadLog {
     private final ArrayDeque<Write> waiting = new ArrayDeque<>();
     private boolean flushPosted;
 
+    private volatile long syncedSequence;
     private Disk.@Nullable File file;
     private boolean preallocated;
     private long offset;
@@ -69,6 +70,7 @@ public final class WriteAheadLog {
         this.segments = recovered.segments();
         this.incomplete = recovered.incomplete();
         this.sequence = recovered.lastSequence();
+        this.syncedSequence = sequence;
         this.spares = new SpareFiles(guarded, background, settings.segmentBytes());
     }
 
@@ -102,6 +104,21 @@ public final class WriteAheadLog {
                     }
                     whenSynced.run();
                 }));
+    }
+
+    /** Notes that every group in the log is incomplete, and runs the task once that is durable. */
+    public void markAllIncomplete(Runnable whenSynced) {
+        submit(
+                null,
+                () -> guarded.attempt(disk -> {
+                    incomplete.addAll(disk, segments.states().keySet());
+                    whenSynced.run();
+                }));
+    }
+
+    /** Any thread may ask. */
+    public long syncedSequence() {
+        return syncedSequence;
     }
 
     /** Writes what is waiting, closes the file, and leaves the extent to the background loop. Any thread may call it. */
@@ -235,10 +252,10 @@ public final class WriteAheadLog {
         }
     }
 
-    /** No commit waits for this. After a failure it writes nothing, as the last flush may not be durable. */
+    /** No commit waits for this. */
     private void noteExtent() {
         if (!closed) {
-            var extent = new Extent(segments.oldestNumber(), sequence);
+            var extent = new Extent(segments.oldestNumber(), syncedSequence);
             background.execute(() -> guarded.attempt(extent::write));
         }
     }
@@ -259,6 +276,7 @@ public final class WriteAheadLog {
         laidOut.reserve(size);
         to.write(offset, Flush.layOut(payload, segments.newestNumber(), ++sequence, laidOut.array()));
         to.sync();
+        syncedSequence = sequence;
         offset += size;
         segments.add(records, size);
         out.clear();

@@ -1,0 +1,13 @@
+# Every start leaves 16 MB on the disk
+
+Reports: R10. Harm: crash. State: fixed.
+
+**How it showed.** A server with one tiny share had 1.3 GB in its folder after 80 starts.
+
+**Cause.** A start ends a segment whose file has the full size, and only the bytes in use counted towards freeing old segments.
+
+**Fix.** Every segment but the newest counts at the full size at least.
+
+**Cost.** None.
+
+**Test.** `LostFilesTest.restartsDoNotFillTheDisk`, which is the first reproduction, and failed before the fix.

@@ -1,0 +1,13 @@
+# `status` and `/ready` see nothing when every group has lost a replica
+
+Reports: H6. Harm: wrong answer. State: fixed.
+
+**How it showed.** A server that still held replicas was restarted without the role `store`. All seemed well, and the next restart stopped every group. A replica that had stopped after a force was not reported either.
+
+**Cause.** `status` had no problem for a server that answers but runs no replica, or only a stopped one. A server without the role counted as caught up.
+
+**Fix.** `status` reports both, and says what to do. A server without the role is not ready while it holds replicas. `drain` still exits with 0 if it could move only the leaders, as that is a documented use, and the guide now says to read its answer.
+
+**Cost.** The gateway of such a server is not ready, so no process is referred to it.
+
+**Test.** `DataFolderTest.aHolderThatRunsWithoutTheRoleOfAStoreIsNotReadyAndIsReported` and `aReplicaWithCommitsThatAForcedGroupLostStopsAndIsReported`, which failed before the fix.

@@ -1,0 +1,95 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.TransactionOptions;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each group has one replica, and the volume of one store is rolled back to a time before a commit. */
+class SoleVoterTest {
+    private final Scenario story = new Scenario(1, 3, 3);
+    private final SimulatedClient client = story.connect();
+    private final SimulatedServer store = story.cluster.server(2);
+    private final String share = story.shares.stream()
+            .filter(name -> story.leaderOf(name).equals(store))
+            .findFirst()
+            .orElseThrow();
+
+    @BeforeEach
+    void rollBack() {
+        SimulatedDisk old = store.disk().copy();
+        assertThat(add()).isInstanceOf(Outcome.Committed.class);
+        story.passMillis(500);
+        store.swapDisk(old);
+    }
+
+    @Test
+    void itStaysStoppedIfOthersKnowBetterUntilItIsForced() {
+        for (int start = 0; start < 2; start++) {
+            store.cutPower();
+            store.start();
+            story.passMillis(5_000);
+            assertThat(problems()).anyMatch(problem -> problem.contains("stays stopped"));
+        }
+        assertThat(add()).isInstanceOf(Outcome.Refused.class);
+
+        story.await(
+                story.cluster.connect(List.of()).hawser().adminAsync("force-rejoin", Json.write(Order.forGroup(null))));
+        story.passMillis(10_000);
+        store.cutPower();
+        store.start();
+        story.passMillis(5_000);
+
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void itStopsAtItsFirstContactWithAServerThatKnowsBetter() {
+        Runnable reconnect =
+                story.cluster.network().partition(store.host()::equals, host -> !host.equals(store.host()));
+        store.start();
+        story.passMillis(5_000);
+
+        reconnect.run();
+        story.passMillis(5_000);
+
+        assertThat(problems()).anyMatch(problem -> problem.contains("rolled back"));
+        assertThat(add()).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-sole-voter-answers-from-an-old-disk.md",
+            withExceptions = AssertionError.class)
+    void itStaysStoppedThoughNoServerRemembersMore() {
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.passMillis(10_000);
+
+        assertThat(problems()).isNotEmpty();
+    }
+
+    private List<String> problems() {
+        var status = story.cluster.connect(List.of()).hawser().adminAsync("status", "{}");
+        return Json.read(story.await(status), ClusterStatus.class).problems();
+    }
+
+    private Outcome<?> add() {
+        var call = client.hawser()
+                .runAsync(
+                        TransactionOptions.DEFAULT,
+                        tx -> client.share(share).counter("count").add(tx, 1));
+        story.cluster.timeline().runUntil(call::isDone, 15_000_000);
+        return story.await(call);
+    }
+}
