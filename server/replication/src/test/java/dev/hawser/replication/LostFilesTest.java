@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that have lost something, though all that is left on them can be read. */
@@ -249,12 +251,16 @@ class LostFilesTest {
         assertThat(cluster.node(1).disk().namesLike(CHECKPOINTS)).isEmpty();
     }
 
-    @Test
-    void aStoppedReplicaKeepsItsEntriesButNotTheOtherGroupsLog() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoppedReplicaKeepsItsEntriesButNotTheOtherGroupsLog(boolean stopsWhileStarting) {
         var cluster = new Cluster(1, 3, 3, 2, ReplicationSettings.tiny()).start();
         cluster.commit(10);
-        cluster.runMillis(100);
+        cluster.runMillis(500);
         Node node = cluster.node(3);
+        if (stopsWhileStarting) {
+            node.restart();
+        }
         node.replica(0).stop();
 
         cluster.commit(1, 2_000, 400);

@@ -143,7 +143,11 @@ public final class LocalReplicas {
 
     /** Asks each replica for a report, which completes on its loop. */
     public List<CompletableFuture<ReplicaReport>> reports() {
-        return running.values().stream().map(LocalReplica::report).toList();
+        // One that is being discarded would pass for one that has stopped and needs an operator.
+        return running.entrySet().stream()
+                .filter(entry -> !going.contains(entry.getKey()))
+                .map(entry -> entry.getValue().report())
+                .toList();
     }
 
     /** Starts handing over every group that this server leads. */

@@ -41,6 +41,10 @@ final class RaftReplica implements Replica {
     private final KeepAlive keepAlive;
     private @Nullable Participant participant;
     private @Nullable Timer ticks;
+
+    /** What the disk held, until a participant has taken it over. */
+    private Host.@Nullable Stored unused;
+
     private Members founders = new Members(List.of(), List.of());
     private Position floor = Position.START;
     private Position recoveredLast = Position.START;
@@ -66,6 +70,7 @@ final class RaftReplica implements Replica {
     void start(Members founders, Position floor, Host.Stored stored) {
         this.founders = founders;
         this.floor = floor;
+        unused = stored;
         List<Entry> entries = stored.entries();
         if (!entries.isEmpty()) {
             recoveredLast = entries.get(entries.size() - 1).position();
@@ -161,6 +166,7 @@ final class RaftReplica implements Replica {
         if (context.log.state().term() < checkpointTerm) {
             context.log.setVote(checkpointTerm, 0);
         }
+        unused = null;
         participant = new Participant(context, machine, files, receiver, checkpoint, entries, this::stop);
         return participant;
     }
@@ -214,8 +220,13 @@ final class RaftReplica implements Replica {
     }
 
     void unpinLog() {
-        if (participant != null && !discarded) {
-            // A replica that has stopped keeps its entries, but must not keep all the other groups' too.
+        if (discarded) {
+            return;
+        }
+        // A replica that has stopped keeps its entries, but must not keep all the other groups' too.
+        if (unused != null && context.isStopped()) {
+            context.log.rewrite(unused.checkpointIndex(), 0, unused.entries());
+        } else if (participant != null) {
             participant.unpinLog();
             context.step(() -> {});
         }
