@@ -243,6 +243,23 @@ class OutcomesTest extends ClientStory {
         assertThat(submitted().heardThrough()).isZero();
     }
 
+    /** A body on another thread may still be writing to the share, and its group can commit that below the view. */
+    @Test
+    void outcomesAreNotAcknowledgedPastAShareThatIsAside() {
+        loop.passMillis(5_000);
+        gateway.unavailable = List.of(BERTH);
+        loop.passMillis(500);
+        gateway.send(end(200));
+        assertThat(client.snapshot().unavailableShares()).containsExactly("berth");
+
+        client.runAsync(tx -> write(tx, "yard", "a", "x"));
+        submitted();
+        gateway.send(end(300));
+        client.runAsync(tx -> write(tx, "yard", "b", "x"));
+
+        assertThat(submitted().heardThrough()).isEqualTo(100);
+    }
+
     @Test
     void anIdServesOneCall() {
         var first = rewriteSlot("!");

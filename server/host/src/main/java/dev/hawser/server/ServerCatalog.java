@@ -23,6 +23,7 @@ import dev.hawser.server.placement.Control;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,15 @@ final class ServerCatalog implements Catalog {
     public long startTime() {
         Directory directory = control.copy().latest();
         return directory == null ? 0 : directory.provenance().startTime();
+    }
+
+    @Override
+    public boolean mayLackFenceOf(TxId id, int group) {
+        long bornAfter = Objects.requireNonNull(control.copy().latest())
+                .layout()
+                .group(group)
+                .bornAfter();
+        return bornAfter > 0 && id.birth() <= bornAfter;
     }
 
     @Nullable

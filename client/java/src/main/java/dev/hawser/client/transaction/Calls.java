@@ -65,6 +65,9 @@ public final class Calls {
     /** The latest commit for which a call has waited in vain to see it in the view. */
     private long overdueCommitTime;
 
+    /** The time of the last view without a share aside. The group of such a share may still commit below later views. */
+    private long closedEverywhere;
+
     public Calls(
             ClientTuning tuning,
             Loop loop,
@@ -93,7 +96,7 @@ public final class Calls {
         }
         long now = loop.nowMicros();
         review(now);
-        if (byId.putIfAbsent(call.id, new Begun(call, views.latest().time())) == null) {
+        if (byId.putIfAbsent(call.id, new Begun(call, closedEverywhere)) == null) {
             sweeper.ringBy(Math.min(call.timing.deadlineMicros, now + tuning.sweepMicros()));
         }
         call.onRun(run, inBodyMicros, now);
@@ -146,8 +149,11 @@ public final class Calls {
             List.copyOf(watchingView).forEach(call -> call.onView(view, changed));
         }
         letQueuedCallsIn();
+        if (view.isWhole()) {
+            closedEverywhere = view.time();
+        }
         ids.onHeardThrough(
-                byId.isEmpty() ? view.time() : byId.values().iterator().next().earliestTime);
+                byId.isEmpty() ? closedEverywhere : byId.values().iterator().next().earliestTime);
     }
 
     public void onWelcome() {
@@ -179,7 +185,7 @@ public final class Calls {
     /** Hears that a call has taken a new id. All its attempts so far were denied, so it counts as begun now. */
     void onNewId(Call call, TxId former) {
         byId.remove(former);
-        byId.put(call.id, new Begun(call, views.latest().time()));
+        byId.put(call.id, new Begun(call, closedEverywhere));
     }
 
     void awaitCommit(Call call, long time) {

@@ -27,7 +27,7 @@ public record Denial(Reason reason, int share, Key key) {
         OBJECT_TOO_LARGE(false),
         /** Somebody has resolved its id. */
         FENCED(false),
-        /** Its id has committed or been adopted by another, or is older than a group that it touches. */
+        /** Its id has committed, or has not been adopted by its sender, or has been adopted by another. */
         ID_UNUSABLE(false),
         /** Its snapshot or its birth lies in the future. */
         IMPOSSIBLE_TIME(false),

@@ -20,6 +20,9 @@ public interface Catalog extends Roster {
     /** Returns 0, or if the cluster was restored from a backup, a time above every birth in that. */
     long startTime();
 
+    /** Tells whether the group was added after an id as young as this was fenced. The copy must have the group. The answer never changes. */
+    boolean mayLackFenceOf(TxId id, int group);
+
     /** Returns the addresses of the gateways that processes should use. */
     List<String> gateways();
 
@@ -65,7 +68,7 @@ public interface Catalog extends Roster {
     void list(String prefix, Loop loop, Answer<List<ShareEntry>> answer);
 
     /**
-     * Answers with a number of groups such that no later group will ever commit the id. It fails with {@code INVALID}
+     * Answers with a number of groups such that no later group will ever commit the id without one of them. It fails with {@code INVALID}
      * if the id's birth lies in the future.
      */
     void fence(TxId id, Loop loop, Answer<Integer> answer);

@@ -116,7 +116,7 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Keeps the ids born up to this time out of all later groups. With a birth of 0 it only reads the directory. */
+    /** Keeps the ids born up to this time from committing in later groups alone. With a birth of 0 it only reads the directory. */
     record Fence(long birth) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * replica and says so. Only after that can it be wanted again, so an order to discard never meets a replica that counts.
  *
  * @param founders the first voters, starting with the one that should win the first election
- * @param bornAfter no id born up to this time may commit here, as it may have been resolved before the group existed
+ * @param bornAfter an id born up to this time commits here only with the vote of group 1, as it may have been resolved before the group existed
  * @param floor how far its log was committed when its voters last settled. A replica with an empty disk backs no shorter log, or it
  *     could help a server that was away for long to revive the group with the voters that it once had
  * @param move counts the changes of {@code wanted}

@@ -94,11 +94,15 @@ public final class Paths implements Mesh {
             }
         }
 
+        /** Tells whether a leader of the group has announced itself just now. */
+        public boolean isAnnounced() {
+            Leader known = leader;
+            return known != null && monotonicMicros.getAsLong() - known.heardAtMicros() <= silence.suspectMicros();
+        }
+
         /** Counts the group as having answered if its leader is still announcing itself, and tells whether it is. */
         public boolean presumeAnswer() {
-            Leader known = leader;
-            boolean announces =
-                    known != null && monotonicMicros.getAsLong() - known.heardAtMicros() <= silence.suspectMicros();
+            boolean announces = isAnnounced();
             if (announces) {
                 onAnswer();
             }

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * answer is then that the id has expired, never that nothing was written.
  */
 public final class Findings {
+    /**
+     * The group that has every id's fence and adoption, as it has always been there. A group that is added after an id was fenced knows
+     * nothing of that. So it passes so old an id only in an attempt on which this group votes too.
+     */
+    public static final int WITNESS = 1;
+
     private final TreeSet<Integer> awaited = new TreeSet<>();
     private boolean mayBeForgotten;
     private @Nullable Outcome known;
@@ -28,7 +34,7 @@ public final class Findings {
     /**
      * Starts with no findings.
      *
-     * @param groupCount how many groups there were when the directory fenced the id. A later group takes no id that is so old.
+     * @param groupCount how many groups there were when the directory fenced the id. A later group takes so old an id only with the {@link #WITNESS}.
      * @param predatesCluster whether the id is from before a restore. A backup holds the effects of commits, but no outcomes.
      */
     public Findings(int groupCount, boolean predatesCluster) {

@@ -48,6 +48,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public boolean mayLackFenceOf(TxId id, int group) {
+        return false;
+    }
+
+    @Override
     public long startTime() {
         return startTime;
     }

@@ -6,12 +6,19 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Measures, on this server's own clock, which of the group's times have grown older than the retentions. */
+/**
+ * Measures, on this server's own clock, which of the group's times have grown older than the retentions. Time in which no id can be
+ * resolved does not count, or a long outage would use up the time in which to ask about its unknown outcomes.
+ */
 final class AgeGauge {
     private static final int SAMPLES_PER_RETENTION = 64;
 
     private final StoreSettings settings;
     private final NavigableMap<Long, Long> settledByLocalMicros = new TreeMap<>();
+
+    private long nowMicros;
+    private long sampledAtMicros;
+    private boolean couldResolve;
 
     AgeGauge(StoreSettings settings) {
         this.settings = settings;
@@ -21,8 +28,14 @@ final class AgeGauge {
         return Math.max(Micros.ofMillis(100), settings.shortRetentionMicros() / SAMPLES_PER_RETENTION);
     }
 
-    ToGroup.Aged sample(long nowMicros, long settled) {
-        settledByLocalMicros.put(nowMicros, settled);
+    ToGroup.Aged sample(long localMicros, long settled, boolean canResolve) {
+        if (couldResolve && canResolve) {
+            // A longer gap is a pause of this server, and perhaps of all.
+            nowMicros += Math.min(localMicros - sampledAtMicros, 2 * periodMicros());
+        }
+        sampledAtMicros = localMicros;
+        couldResolve = canResolve;
+        settledByLocalMicros.putIfAbsent(nowMicros, settled);
         Long oldestNeeded = settledByLocalMicros.floorKey(nowMicros - settings.longRetentionMicros());
         if (oldestNeeded != null) {
             settledByLocalMicros.headMap(oldestNeeded).clear();

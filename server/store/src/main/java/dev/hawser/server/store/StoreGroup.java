@@ -30,6 +30,7 @@ import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This server's replica of one group of shares. All methods are called on the group's loop. */
@@ -51,7 +52,7 @@ public final class StoreGroup {
     private long droppedBytesOfEarlierStates;
     private long countDataAtMicros = Long.MIN_VALUE;
 
-    /** Makes a replica of a group that takes only ids born after the given time. */
+    /** Makes a replica of a group that judges only ids born after the given time by itself. */
     public StoreGroup(
             int group,
             long bornAfter,
@@ -96,7 +97,9 @@ public final class StoreGroup {
         aging = context.loop()
                 .every(
                         gauge.periodMicros(),
-                        () -> context.sendToGroup(context.group(), gauge.sample(context.nowMicros(), state.settled())));
+                        () -> context.sendToGroup(
+                                context.group(),
+                                gauge.sample(context.nowMicros(), state.settled(), areAllGroupsLed())));
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
     }
 
@@ -142,6 +145,14 @@ public final class StoreGroup {
         }
         context.heap().forgetReplica(context.group());
         context.courier().close(Mailbox.Kind.GROUP, context.group());
+    }
+
+    /** The directory's leader does not announce itself, but a replica is fit to lead only while it has one. */
+    private boolean areAllGroupsLed() {
+        Paths paths = context.paths();
+        return IntStream.rangeClosed(1, context.roster().groupCount())
+                        .allMatch(group -> paths.group(group).isAnnounced())
+                && context.roster().servers().stream().anyMatch(server -> paths.isFitToLead(server, 0));
     }
 
     private void tidy() {

@@ -9,6 +9,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.Denied;
 import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.commits.InFlight.Request;
 import dev.hawser.server.gateway.lane.Budget;
@@ -46,6 +47,7 @@ public final class Commits {
             new Problem(Code.INVALID, "the transaction's id is older than the cluster keeps outcomes");
 
     private final Routes routes;
+    private final Catalog catalog;
     private final Turns turns;
     private final Counts counts;
     private final Meters meters;
@@ -54,9 +56,16 @@ public final class Commits {
     private final Map<Integer, GroupLoad> loads = new HashMap<>();
 
     public Commits(
-            GatewaySettings settings, Routes routes, Turns turns, Counts counts, MemoryBudget memory, Meters meters) {
+            GatewaySettings settings,
+            Routes routes,
+            Catalog catalog,
+            Turns turns,
+            Counts counts,
+            MemoryBudget memory,
+            Meters meters) {
         this.meters = meters;
         this.routes = routes;
+        this.catalog = catalog;
         this.turns = turns;
         this.counts = counts;
         this.budget = new Budget(settings.commitsPerLane(), settings.commitsPerSession(), memory);
@@ -86,7 +95,8 @@ public final class Commits {
         }
         var split = new Split(caller, submit);
         split.misplaced().forEach(share -> caller.send(share.placement()));
-        problem = whyNotNow(from, attempt, split.groups());
+        int unknownGroup = split.addWitnessIfNeeded(catalog);
+        problem = unknownGroup != 0 ? Routes.unavailable(unknownGroup) : whyNotNow(from, attempt, split.groups());
         // This lane keeps it encoded, but it is charged for what it will take in its leaders.
         int heldBytes = attempt.heldBytes();
         if (problem != null || !from.account().tryTake(heldBytes)) {

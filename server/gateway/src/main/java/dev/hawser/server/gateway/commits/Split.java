@@ -5,11 +5,13 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.safety.Findings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +52,29 @@ final class Split {
                 groups.add(-place - 1, groupOfPart[i]);
             }
         }
+    }
+
+    /**
+     * Has the {@link Findings#WITNESS} vote too, if the attempt writes, and its id may have been fenced before one of its groups was
+     * there. Every gateway comes to the same answer, and one that has not heard of all the groups comes to none.
+     *
+     * @return a group that the catalog lacks, or 0
+     */
+    int addWitnessIfNeeded(Catalog catalog) {
+        int youngest = groups.get(groups.size() - 1);
+        if (groups.get(0) == Findings.WITNESS || whole.writesNothing()) {
+            return 0;
+        }
+        if (youngest > catalog.groupCount()) {
+            return youngest;
+        }
+        for (int group : groups) {
+            if (catalog.mayLackFenceOf(whole.id(), group)) {
+                groups.add(0, Findings.WITNESS);
+                break;
+            }
+        }
+        return 0;
     }
 
     /** Returns the groups in rising order. */

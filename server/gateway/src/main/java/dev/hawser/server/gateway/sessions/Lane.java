@@ -97,7 +97,7 @@ public final class Lane {
                 shared.accessLog,
                 routes,
                 new Pacer(loop, shared.settings.beatMicros()),
-                new Commits(shared.settings, routes, turns, counts, shared.memory, shared.meters),
+                new Commits(shared.settings, routes, shared.catalog, turns, counts, shared.memory, shared.meters),
                 turns,
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),

@@ -18,6 +18,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.safety.Findings;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
@@ -159,7 +160,7 @@ public final class Applier {
 
     private @Nullable Vote validate(Command.Validate command) {
         Attempt attempt = command.attempt();
-        if (AttemptId.of(attempt).isAdopters() && state.ledger.adopterOf(attempt.id()) == 0) {
+        if (!mayUseItsId(command)) {
             return deny(AttemptId.of(attempt), Denial.of(Denial.Reason.ID_UNUSABLE));
         }
         Obstacle obstacle = effort.spendOn(attempt);
@@ -197,6 +198,14 @@ public final class Applier {
         var prepared = new Prepared(command.groups(), attempt, proposal);
         state.undecided.add(prepared);
         return prepared.vote();
+    }
+
+    private boolean mayUseItsId(Command.Validate command) {
+        AttemptId attempt = AttemptId.of(command.attempt());
+        if (state.bornAfter > 0 && attempt.id().birth() <= state.bornAfter) {
+            return command.groups().contains(Findings.WITNESS);
+        }
+        return !attempt.isAdopters() || state.ledger.adopterOf(attempt.id()) != 0;
     }
 
     /** It comes last in the batch, so a leader that then finds the share ended knows that it has been dropped. */

@@ -1,7 +1,6 @@
 package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
@@ -48,7 +47,7 @@ public final class GroupState {
     @Nullable
     ClosedTimes closed;
 
-    /** Makes an empty state that takes only ids born after the time, as older ones may have been resolved without it. */
+    /** Makes an empty state that judges only ids born after the time by itself, as older ones may have been resolved without it. */
     public GroupState(long bornAfter) {
         this.bornAfter = bornAfter;
     }
@@ -161,9 +160,6 @@ public final class GroupState {
         Prepared prepared = undecided.get(attempt);
         if (prepared != null) {
             return prepared.vote();
-        }
-        if (bornAfter > 0 && attempt.id().birth() <= bornAfter) {
-            return new Vote.No(Denial.of(Denial.Reason.ID_UNUSABLE));
         }
         return ledger.voteOn(attempt);
     }

@@ -1,0 +1,13 @@
+# A long outage uses up the time in which its unknowns could be resolved
+
+Reports: B3. Harm: wrong answer. State: fixed.
+
+**How it showed.** A group was down for 70 minutes. Ten seconds after its return, the ids that had been unknown all that time resolved as `Expired`.
+
+**Cause.** The floors were held meanwhile, but the gauges went on aging, so the floors then rose in one leap. An outage of the directory stops resolves as well, and did not even hold the floors.
+
+**Fix.** An `AgeGauge` counts only the time in which every group, and the directory, has a leader. A pause of its own server does not count either.
+
+**Cost.** Ledgers keep their records for longer by the length of an outage, and now grow while the directory is down too.
+
+**Test.** `OutcomesInAnOutageTest`, for a group and for the directory, with a retention of 20 s. Both failed before the fix.

@@ -1,0 +1,43 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Resolution;
+import dev.hawser.TransactionId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.store.StoreSettings;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No id can be resolved while a group or the directory is down. That time must not count against the time for which outcomes are kept. */
+class OutcomesInAnOutageTest {
+    private static final StoreSettings USUAL = StoreSettings.DEFAULT;
+
+    private final Scenario story = new Scenario(Shapes.of(
+            Shape.plain(3, 3, 2),
+            2,
+            500,
+            Shapes.store(Micros.ofSeconds(20), USUAL.deleteRetentionMicros(), USUAL.chunkBytes())));
+    private final SimulatedClient process = story.connect();
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void anIdResolvesOnceTheGroupIsBackAndExpiresLater(int group) {
+        TransactionId id = process.hawser().newTransactionId();
+        story.passMillis(2_000);
+        Runnable mend = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT || to.number() != group);
+        story.passMillis(40_000);
+        mend.run();
+        story.passMillis(8_000);
+
+        assertThat(story.await(process.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
+
+        story.passMillis(25_000);
+        assertThat(story.await(process.hawser().resolveAsync(id))).isInstanceOf(Resolution.Expired.class);
+    }
+}
