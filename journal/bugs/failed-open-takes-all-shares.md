@@ -6,7 +6,7 @@ Reports: C10. Harm: broken promise. State: fixed.
 
 **Cause.** The last shares are set aside for any pending open, and the next frame published a view without them.
 
-**Fix.** A view that would lose all its shares is held back, until one has joined or come back.
+**Fix.** A view that would lose all its shares is held back, until one has joined or come back. Calls are not sent meanwhile.
 
 **Cost.** None.
 

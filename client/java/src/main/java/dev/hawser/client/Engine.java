@@ -3,6 +3,7 @@ package dev.hawser.client;
 import dev.hawser.ConnectionState;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.shortcut.Shortcuts;
@@ -142,7 +143,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     @Override
     public void onWelcome(ToProcess.Welcome welcome) {
         ids.onLoggedTime(welcome.time());
-        ids.onWelcome(welcome.owner(), loop.random());
+        ids.onWelcome(welcome.owner(), loop.random(), Moment.now(loop));
         views.onWelcome();
         requests.onWelcome();
         openings.onWelcome();
@@ -179,7 +180,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.HotKey hint) {
             shortcuts.onHint(hint);
         } else if (message instanceof ToProcess.Pulse pulse) {
-            ids.onLoggedTime(pulse.time());
+            ids.onPulse(pulse.time(), connection.probes().sentAt(pulse.probe()));
             outages.onPulse(pulse);
             calls.onPulse();
         } else if (message instanceof ToProcess.Opened opened) {

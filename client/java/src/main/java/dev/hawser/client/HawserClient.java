@@ -16,6 +16,7 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.client.transaction.Bodies;
 import dev.hawser.kernel.runtime.Dialer;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The one implementation of {@link Hawser}: it carries calls from the application's threads to an {@link Engine}. */
 public final class HawserClient implements Hawser {
     private static final Problem CLOSED = new Problem(Problem.Code.UNAVAILABLE, "The connection has been closed.");
+    private static final long WAIT_FOR_TIME_MICROS = 5_000_000;
 
     private final Engine engine;
     private final Loop loop;
@@ -208,6 +211,16 @@ public final class HawserClient implements Hawser {
 
     @Override
     public TransactionId newTransactionId() {
+        // After a long pause the id would be born old. The next pulse cures that, unless the state shows that none will
+        // come.
+        long untilMicros = loop.nowMicros() + WAIT_FOR_TIME_MICROS;
+        while (!engine.ids.knowsRecentTime(Moment.now(loop))
+                && engine.connection.isAnswering()
+                && mayBlock.getAsBoolean()
+                && !Thread.currentThread().isInterrupted()
+                && loop.nowMicros() < untilMicros) {
+            LockSupport.parkNanos(1_000_000);
+        }
         return engine.ids.mintForLater();
     }
 

@@ -43,6 +43,9 @@ final class ScriptedGateway implements Dialer {
     @Nullable
     Error failsNextSend;
 
+    /** The logged time that its pulses name. */
+    long time = 50;
+
     long lastProbe;
     long roundTripMillis;
 
@@ -160,7 +163,7 @@ final class ScriptedGateway implements Dialer {
                     loop.execute(() -> deliver(new ToProcess.Excerpt(List.of())));
                 } else if (message instanceof ToGateway.Probe probe && answering) {
                     lastProbe = probe.number();
-                    afterRoundTrip(() -> deliver(new ToProcess.Pulse(probe.number(), 50, unavailable)));
+                    afterRoundTrip(() -> deliver(new ToProcess.Pulse(probe.number(), time, unavailable)));
                     if (keepsViewFresh) {
                         loop.execute(() -> deliver(new ToProcess.FrameEnd(view, probe.number())));
                     }

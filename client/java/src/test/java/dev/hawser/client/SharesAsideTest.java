@@ -53,4 +53,22 @@ class SharesAsideTest extends ClientStory {
         gateway.send(new ToProcess.Opened(reopen.request(), List.of(BERTH)), end(300));
         assertThat(read(client.snapshot(), "berth", "slot")).isEqualTo("empty");
     }
+
+    @Test
+    void aCallOnSuchAShareIsSentOnlyOnceTheSessionHasItAgain() {
+        gateway.unavailable = List.of(YARD, BERTH);
+        loop.passMillis(2_000);
+        client.openAsync(List.of("gate"));
+        loop.passMillis(300);
+        gateway.send(end(200));
+        gateway.unavailable = List.of();
+        loop.passMillis(300);
+
+        client.runAsync(tx -> write(tx, "yard", "a", "x"));
+        assertNothingSubmitted();
+
+        gateway.send(
+                new ToProcess.Opened(gateway.take(ToGateway.Reopen.class).request(), List.of(YARD, BERTH)), end(300));
+        submitted();
+    }
 }

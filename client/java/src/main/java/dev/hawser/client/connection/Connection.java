@@ -96,11 +96,6 @@ public final class Connection {
         return health.hasJustWoken();
     }
 
-    /** Tells whether a gateway has answered a probe that was sent within so long. An answer to an older one may have waited in a socket. */
-    public boolean hasHeardWithin(long micros) {
-        return probes.wasAnsweredWithin(micros, Moment.now(loop));
-    }
-
     /** Tells whether a gateway has sent the process away since its last welcome. Mere silence may be the process's own network. */
     public boolean wasSentAway() {
         return addresses().hasBeenRefused();

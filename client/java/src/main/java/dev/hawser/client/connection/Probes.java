@@ -14,18 +14,10 @@ public final class Probes {
     private long answered;
     private long latestAnswered;
 
-    /** When the latest probe that has been answered was sent, or else the first. */
-    private @Nullable Moment heardAsOf;
-
     /** Numbers a probe that is about to be sent. Numbers keep rising from one link to the next. */
     long next(Moment now) {
         sentAt[(int) (++latest % REMEMBERED)] = now;
-        heardAsOf = heardAsOf == null ? now : heardAsOf;
         return latest;
-    }
-
-    boolean wasAnsweredWithin(long micros, Moment now) {
-        return heardAsOf == null || heardAsOf.microsUntil(now) <= micros;
     }
 
     public long latest() {
@@ -41,7 +33,6 @@ public final class Probes {
         latestAnswered = Math.max(latestAnswered, number);
         Moment sent = sentAt(number);
         if (sent != null) {
-            heardAsOf = sent;
             roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = nowMicros - sent.monotonicMicros();
         }
     }

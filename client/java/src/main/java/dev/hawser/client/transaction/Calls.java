@@ -4,6 +4,7 @@ import dev.hawser.ConnectionState;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.connection.Alarm;
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.view.View;
@@ -234,7 +235,7 @@ public final class Calls {
 
     /** Whether an id is too old can only be told by a recent time of the cluster's. */
     boolean canSend() {
-        return views.areAllInSession() && canResend() && connection.hasHeardWithin(TransactionIds.FRESH_MICROS);
+        return views.areAllInSession() && canResend() && ids.knowsRecentTime(Moment.now(loop));
     }
 
     /** Returns a hot key that the attempt reads and writes, or null. Without a turn it would almost surely lose there. */

@@ -1,12 +1,14 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.TransactionId;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mints ids, and says how far their outcomes have been heard. Any thread may use it.
@@ -16,7 +18,7 @@ import java.util.random.RandomGenerator;
  */
 public final class TransactionIds {
     /** Outcomes are kept by their ids' births, and a few minutes longer than is promised. An id may use up this much of those. */
-    static final long FRESH_MICROS = Micros.ofSeconds(60);
+    private static final long FRESH_MICROS = Micros.ofSeconds(60);
 
     private static final int MAX_UNUSED = 250_000;
     private static final int MAX_REMEMBERED = 10_000;
@@ -28,8 +30,14 @@ public final class TransactionIds {
     private volatile Origin origin = new Origin(0, 0);
     private volatile long loggedTime;
 
+    /** The logged time is no older than this. It is null until the first welcome. */
+    private volatile @Nullable Moment heardAsOf;
+
     /** Called on the loop. */
-    public void onWelcome(int owner, RandomGenerator random) {
+    public void onWelcome(int owner, RandomGenerator random, Moment now) {
+        if (heardAsOf == null) {
+            heardAsOf = now;
+        }
         if (origin.number == 0 || origin.owner != owner) {
             takeOrigin(owner, random);
         }
@@ -40,6 +48,20 @@ public final class TransactionIds {
         if (time > loggedTime) {
             loggedTime = time;
         }
+    }
+
+    /** Notes the time in the answer to a probe. It is as old as the probe, since it may have waited in a socket. Called on the loop. */
+    public void onPulse(long time, @Nullable Moment probed) {
+        onLoggedTime(time);
+        if (probed != null) {
+            heardAsOf = probed;
+        }
+    }
+
+    /** Tells whether the time that it knows is recent enough to give an id its birth, and to judge one by. */
+    public boolean knowsRecentTime(Moment now) {
+        Moment heard = heardAsOf;
+        return heard == null || heard.microsUntil(now) <= FRESH_MICROS;
     }
 
     /** Mints an id for the application to bring back with a transaction. */

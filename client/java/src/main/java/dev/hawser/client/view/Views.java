@@ -104,9 +104,9 @@ public final class Views {
         return heldBack;
     }
 
-    /** Tells whether the session has every share that is open here. */
+    /** Tells whether the session has every share that the view holds. */
     public boolean areAllInSession() {
-        return adrift.isEmpty();
+        return adrift.isEmpty() && !wouldLoseAll();
     }
 
     /** Resumes as many shares as fit in the message, and sets the rest adrift. Those that are aside are named too, for pulses to report on. */
