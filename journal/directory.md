@@ -68,6 +68,6 @@ At the limit of 100,000 shares, with a load average of 87: creating and opening 
 
 ## Known gaps
 
-- After group 0 has been forced, a server that was away may hold a higher version from before. Nothing tells the two histories apart, so such a server must be wiped.
+- After group 0 has been forced, a server that was away may hold a higher version from before. Nothing told the two histories apart, which [has changed since](bugs/two-histories-of-the-directory-mix.md).
 - Two running servers with one id are not noticed.
 - Placement counts replicas and leaders, not their load, and shares never move. Both [have changed since](balancing.md).

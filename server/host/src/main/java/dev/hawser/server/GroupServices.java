@@ -40,7 +40,7 @@ record GroupServices(
     @Override
     public GroupService create(GroupEntry group, Loop loop) {
         return group.number() == Directory.GROUP
-                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy()))
+                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop.random()))
                 : new OfStore(new StoreGroup(
                         group.number(), group.bornAfter(), loop, clock, paths, roster, settings, memory, heap, meters));
     }
@@ -57,6 +57,11 @@ record GroupServices(
         }
 
         @Override
+public void onForced() {
+machine.onForced();
+}
+
+@Override
         public void close() {
             machine.close();
         }

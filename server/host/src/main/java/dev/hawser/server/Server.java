@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -105,7 +106,7 @@ public final class Server {
         paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
 
-        var copy = new DirectoryCopy(loop, chores, DirectoryFile.labellingFor(self.id(), world.disk()));
+        var copy = new DirectoryCopy(self.id(), loop, chores, DirectoryFile.labellingFor(self.id(), world.disk()));
         control = new Control(
                 self.id(),
                 loop,
@@ -156,6 +157,9 @@ public final class Server {
                         lanes)
                 : null;
         shutdown = new Shutdown(control, replicas, gateway, this::fallSilent);
+copy.onReplaced(this::restartGateway);
+// A replica may be in the middle of applying the version that has shown the fork.
+copy.onFork(() -> loop.execute(this::stopServing));
     }
 
     /**
@@ -282,7 +286,7 @@ public final class Server {
         Directory directory = control.copy().latest();
         watchDisk();
         watchHeap();
-        ready = isDiskWorking()
+        ready = control.copy().fork() == null && isDiskWorking()
                 && directory != null
                 && membership.isMember()
                 && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout()))
@@ -306,10 +310,24 @@ public final class Server {
                 .anyMatch(group -> group.holders().contains(control.self()));
     }
 
+    private void restartGateway() {
+        if (gateway != null) {
+            gateway.startAfresh();
+        }
+    }
+
+    private void stopServing() {
+        ready = false;
+        restartGateway();
+        if (replicas != null) {
+            replicas.stopAll();
+        }
+    }
+
     private Heartbeats.Fitness fitness() {
         boolean takesProcesses = gateway != null && isReady();
         int load = gateway == null ? 0 : gateway.load();
-        return replicas == null || shutdown.hasBegun() || !isDiskWorking()
+        return replicas == null || shutdown.hasBegun() || !isDiskWorking() || control.copy().fork() != null
                 ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel)
                 : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, heapLevel);
     }
@@ -366,8 +384,7 @@ public final class Server {
                                 control.self(),
                                 isReady(),
                                 control.copy().version(),
-                                diskFailure(),
-                                diskHangs,
+                                Optional.ofNullable(control.copy().fork()).map(Problem::text).orElse(null), diskFailure(), diskHangs,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 placement,

@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -125,6 +126,28 @@ final class ServerCatalog implements Catalog {
     Secret secret() {
         Directory directory = control.copy().latest();
         return directory == null ? null : directory.secret();
+    }
+
+    @Override
+    public Bookmark bookmark() {
+        Directory directory = control.copy().latest();
+        return directory == null ? Bookmark.none(Directory.GROUP) : directory.history().bookmark();
+    }
+
+    @Override
+    public boolean agreesWith(Bookmark bookmark) {
+        return control.copy().agreesWith(bookmark);
+    }
+
+    @Override
+    public void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer) {
+        Answer<Boolean> onLoop = answer.on(loop);
+        control.loop().execute(() -> control.client().refresh(onLoop.after(fresh -> onLoop.accept(fresh.history().holds(bookmark)))));
+    }
+
+    @Override
+    public @Nullable Problem fork() {
+        return control.copy().fork();
     }
 
     @Override

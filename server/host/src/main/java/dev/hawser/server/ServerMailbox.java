@@ -28,8 +28,12 @@ record ServerMailbox(
     @Override
     public void handle(int from, ToServer message) {
         if (message instanceof ToServer.Leading leading) {
+            if (!heartbeats.isSuspect(from)) {
             paths.onLeading(leading.group(), from, leading.term(), leading.settled());
             slowLeaders.heard(from, leading);
+            }
+        } else if (message instanceof ToServer.OtherHistory other) {
+            heartbeats.onOtherHistory(from, other);
         } else if (message instanceof ToServer.Loaded loaded) {
             placer.onLoad(loaded.load());
         } else if (message instanceof ToServer.Alive alive) {

@@ -1,5 +1,7 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.peers.Roster;
@@ -22,6 +24,19 @@ public interface Catalog extends Roster {
 
     /** Tells whether the group was added after an id as young as this was fenced. The copy must have the group. The answer never changes. */
     boolean mayLackFenceOf(TxId id, int group);
+
+    /** Returns how far this server's copy has got in the directory's history. */
+    Bookmark bookmark();
+
+    /** Tells whether ids mean the same in this server's copy as they did at the bookmark. If not, either may be out of date. */
+    boolean agreesWith(Bookmark bookmark);
+
+    /** Answers whether the directory's present history holds the bookmark. */
+    void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer);
+
+    /** Returns why this server serves only operators, if it has met another {@link History}. */
+    @Nullable
+    Problem fork();
 
     /** Returns the addresses of the gateways that processes should use. */
     List<String> gateways();

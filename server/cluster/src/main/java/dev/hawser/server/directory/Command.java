@@ -116,6 +116,23 @@ public sealed interface Command extends Message {
         }
     }
 
+    /**
+     * Comes before all other changes of a leader. See {@link History}.
+     *
+     * @param forces how many forces there have been, with any that an operator has ordered of the leader's replica
+     */
+    record BeginEra(long era, int forces, int idsToSkip) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.directory().beginningEra(era, forces, idsToSkip));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(40).writeLong(era).writeVarint(forces).writeVarint(idsToSkip);
+        }
+    }
+
     /** Keeps the ids born up to this time from committing in later groups alone. With a birth of 0 it only reads the directory. */
     record Fence(long birth) implements Command {
         @Override
@@ -441,6 +458,7 @@ public sealed interface Command extends Message {
             case 15 -> new SetBalancing(in.readBoolean());
             case 20 -> new BeginDelete(in.readInt());
             case 21 -> new FinishDelete(in.readInt());
+            case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 51 -> new Refuse(Problem.read(in));
             case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));

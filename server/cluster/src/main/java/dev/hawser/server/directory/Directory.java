@@ -8,14 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the directory. It is immutable, and every version has been committed by group 0, apart from the
- * first, which an operator wrote. So of two copies the higher version is simply the better.
+ * first, which an operator wrote. So of two copies with one {@link History}, the higher version is the better.
  */
 public record Directory(
         long cluster,
         Secret secret,
         SharePlacement placement,
-        long version,
-        Provenance provenance,
+        History history, Provenance provenance,
         Layout layout,
         Shares shares) {
     /** The group whose log decides the directory. */
@@ -26,6 +25,10 @@ public record Directory(
         return "%016x".formatted(cluster);
     }
 
+    public long version() {
+        return history.version();
+    }
+
     /** Returns the first version of a new cluster's directory. */
     public static Directory founded(Founding founding) {
         var provenance = new Provenance(
@@ -33,8 +36,7 @@ public record Directory(
         return new Directory(
                 founding.cluster(),
                 founding.secret(),
-                founding.placement(),
-                1,
+                founding.placement(), History.FOUNDED,
                 provenance,
                 Layout.founded(founding),
                 Shares.NONE);
@@ -50,30 +52,41 @@ public record Directory(
 
     /** Returns the same contents as a later version. */
     Directory renumbered() {
-        return new Directory(cluster, secret, placement, version + 1, provenance, layout, shares);
+        return new Directory(cluster, secret, placement, history.next(), provenance, layout, shares);
+    }
+
+    /**
+     * Returns the version with which a leader begins its era. After a force it skips ids for shares, since the versions that were lost may
+     * have given some out, and groups may still hold objects under those.
+     */
+    Directory beginningEra(long era, int forces, int idsToSkip) {
+        boolean isForced = forces > history.forces();
+        History next = history.nextIn(era, Math.max(forces, history.forces()));
+        return new Directory(cluster, secret, placement, next, provenance, layout, isForced ? shares.skipping(idsToSkip) : shares);
     }
 
     Directory with(Provenance next) {
         return next.equals(provenance)
                 ? this
-                : new Directory(cluster, secret, placement, version + 1, next, layout, shares);
+                : new Directory(cluster, secret, placement, history.next(), next, layout, shares);
     }
 
     Directory with(Layout next) {
         return next.equals(layout)
                 ? this
-                : new Directory(cluster, secret, placement, version + 1, provenance, next, shares);
+                : new Directory(cluster, secret, placement, history.next(), provenance, next, shares);
     }
 
     Directory with(Shares next) {
         return next.revision() == shares.revision()
                 ? this
-                : new Directory(cluster, secret, placement, version + 1, provenance, layout, next);
+                : new Directory(cluster, secret, placement, history.next(), provenance, layout, next);
     }
 
     /** Encodes this version for someone who has a revision of its shares. */
     public Slice encodeUpdate(long knownRevision) {
-        ByteWriter out = new ByteWriter().writeLong(cluster).writeVarint(version);
+        ByteWriter out = new ByteWriter().writeLong(cluster);
+history.write(out);
         secret.write(out);
         out.writeEnum(placement);
         provenance.write(out);
@@ -82,18 +95,24 @@ public record Directory(
         return out.toSlice();
     }
 
+    /** Returns the history of an update, or null if that is of another cluster. */
+    public @Nullable History historyOf(Slice update) {
+        ByteReader in = update.reader();
+        return in.readLong() == cluster ? History.read(in) : null;
+    }
+
     /** Decodes an update, or returns null if it is for a later revision of the shares than is known. */
     public static @Nullable Directory decodeUpdate(Slice update, Shares known) {
         ByteReader in = update.reader();
         long cluster = in.readLong();
-        long version = in.readVarint();
+        History history = History.read(in);
         Secret secret = Secret.read(in);
         SharePlacement placement = in.readEnum(SharePlacement.values());
         Provenance provenance = Provenance.read(in);
         Layout layout = Layout.read(in);
         Shares shares = known.read(in);
         in.expectEnd();
-        return shares == null ? null : new Directory(cluster, secret, placement, version, provenance, layout, shares);
+        return shares == null ? null : new Directory(cluster, secret, placement, history, provenance, layout, shares);
     }
 
     public void write(ByteWriter out) {

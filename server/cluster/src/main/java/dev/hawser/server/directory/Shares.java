@@ -76,7 +76,7 @@ public final class Shares {
         return revision;
     }
 
-    /** Returns the ids of all shares that have ever been deleted. Their groups have logged that. */
+    /** Returns the ids of all shares that have ever been deleted. Their groups have logged that. Those that a force has skipped count too. */
     public IdRanges deleted() {
         return deleted;
     }
@@ -175,6 +175,12 @@ public final class Shares {
     /** Removes a share, and frees its name. */
     Shares without(ShareEntry share) {
         return changed(revision + 1, deleted.plus(IdRanges.of(share.id())), List.of());
+    }
+
+    /** Counts the next ids as deleted, so that they are never given out. It takes at most half of those that are left. */
+    Shares skipping(int ids) {
+        int count = Math.min(ids, (Integer.MAX_VALUE - 1 - highestId()) / 2);
+        return changed(revision + 1, deleted.plus(IdRanges.from(highestId() + 1, count)), List.of());
     }
 
     private Shares with(List<ShareEntry> shares) {

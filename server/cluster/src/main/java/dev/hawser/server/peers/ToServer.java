@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.server.directory.History;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -39,6 +40,7 @@ public sealed interface ToServer extends Message {
      * @param takesProcesses whether it is a gateway that is ready
      * @param processes how many it serves
      * @param heap how much of its heap the data takes
+     * @param era the era of its copy's version
      */
     record Alive(
             long cluster,
@@ -48,8 +50,7 @@ public sealed interface ToServer extends Message {
             List<Integer> fitToLead,
             boolean takesProcesses,
             int load,
-            Heap.Level heap)
-            implements ToServer {
+            Heap.Level heap, long era) implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(2)
@@ -60,7 +61,7 @@ public sealed interface ToServer extends Message {
                     .writeInts(fitToLead)
                     .writeBoolean(takesProcesses)
                     .writeVarint(load)
-                    .writeEnum(heap);
+                    .writeEnum(heap).writeLong(era);
         }
     }
 
@@ -182,6 +183,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Tells a server of a history that has parted from its own: the sender's, or the one that has stopped the sender. */
+    record OtherHistory(History history) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            history.write(out.writeByte(40));
+        }
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -195,7 +204,7 @@ public sealed interface ToServer extends Message {
                         in.readList(ByteReader::readInt),
                         in.readBoolean(),
                         in.readInt(),
-                        in.readEnum(Heap.Level.values()));
+                        in.readEnum(Heap.Level.values()), in.readLong());
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
@@ -208,6 +217,7 @@ public sealed interface ToServer extends Message {
                         new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
             case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
+            case 40 -> new OtherHistory(History.read(in));
             case 50 -> new Flushed(in.readLong(), in.readVarint(), in.readBoolean());
             case 51 -> new Remembered(in.readLong(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);

@@ -25,6 +25,11 @@ public final class IdRanges {
         return new IdRanges(new int[] {id, Math.addExact(id, 1)});
     }
 
+    /** Returns so many ids, from the first on. */
+    public static IdRanges from(int first, int count) {
+        return count == 0 ? NONE : new IdRanges(new int[] {first, Math.addExact(first, count)});
+    }
+
     public boolean contains(int id) {
         int found = Arrays.binarySearch(bounds, id);
         int boundsUpToId = found >= 0 ? found + 1 : -found - 1;

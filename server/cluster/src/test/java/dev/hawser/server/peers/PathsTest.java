@@ -110,7 +110,7 @@ class PathsTest {
         for (long passed = 0; passed < millis; passed += 200) {
             nowMicros += Micros.ofMillis(200);
             paths.tickServers(Set.of(PEER));
-            paths.onHeartbeat(PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY));
+            paths.onHeartbeat(PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0));
         }
     }
 

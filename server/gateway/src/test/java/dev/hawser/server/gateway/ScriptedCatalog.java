@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -55,6 +56,26 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public long startTime() {
         return startTime;
+    }
+
+    @Override
+    public Bookmark bookmark() {
+        return Bookmark.none(0);
+    }
+
+    @Override
+    public boolean agreesWith(Bookmark bookmark) {
+        return true;
+    }
+
+    @Override
+    public void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer) {
+        answer.on(loop).accept(true);
+    }
+
+    @Override
+    public @Nullable Problem fork() {
+        return null;
     }
 
     @Override

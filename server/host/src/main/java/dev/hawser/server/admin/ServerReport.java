@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What one server says of itself.
  *
  * @param directoryVersion the version of its copy of the directory, or 0 if it has none
+ * @param fork why it has stopped, if it has met another history of the directory
  * @param diskFailure why it cannot write to its disk, if it cannot
  * @param diskHangs whether some work on its disk has not returned for seconds
  * @param gateway null if it is no gateway
@@ -19,7 +20,7 @@ public record ServerReport(
         int id,
         boolean ready,
         long directoryVersion,
-        @Nullable String diskFailure,
+        @Nullable String fork, @Nullable String diskFailure,
         boolean diskHangs,
         Heap.Report heap,
         List<ReplicaReport> replicas,

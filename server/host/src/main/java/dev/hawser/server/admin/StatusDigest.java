@@ -116,6 +116,7 @@ final class StatusDigest {
 
     private List<String> problems() {
         List<String> problems = new ArrayList<>();
+        replies.values().stream().map(reply -> reply.report().fork()).filter(Objects::nonNull).forEach(problems::add);
         groups.forEach(group -> group.trouble().ifPresent(problems::add));
         for (ServerEntry server : directory.layout().members()) {
             Survey.Reply reply = replies.get(server.id());

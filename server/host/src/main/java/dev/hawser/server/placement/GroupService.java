@@ -31,7 +31,10 @@ public interface GroupService {
         return null;
     }
 
-    void close();
+    /** Hears that an operator has forced the replica to vote. */
+default void onForced() {}
+
+void close();
 
     /** Makes the service of a group, on the loop that it will use. */
     interface Factory {

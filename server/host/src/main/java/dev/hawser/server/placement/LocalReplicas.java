@@ -166,6 +166,13 @@ public final class LocalReplicas {
 
     /** Stops the replicas, and closes their files. */
     public CompletableFuture<Void> close() {
+        CompletableFuture<Void> closed = stopAll();
+        running.clear();
+        return closed;
+    }
+
+    /** Does the same, but goes on reporting on them. */
+    public CompletableFuture<Void> stopAll() {
         stopping = true;
         List<CompletableFuture<Void>> closed = new ArrayList<>();
         for (LocalReplica replica : running.values()) {
@@ -176,7 +183,6 @@ public final class LocalReplicas {
             });
             closed.add(done);
         }
-        running.clear();
         return CompletableFuture.allOf(closed.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(all -> host.close());
     }

@@ -98,7 +98,8 @@ final class ReplicaSupervisor {
         }
         LOG.warn("An operator forces this server's replica of group {} to vote", group);
         outageId++;
-        replica.forceRejoin();
+        service.onForced();
+replica.forceRejoin();
     }
 
     /** Gives up leadership now, and whenever it comes back. */

@@ -1,5 +1,9 @@
 package dev.hawser.server.directory.copy;
 
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.History;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -17,11 +21,20 @@ import org.slf4j.LoggerFactory;
 /**
  * The newest version of the directory that this server has heard of, and the newest that it has saved. Any thread may
  * read them; all else happens on the server's control loop.
+ *
+ * <p>It builds only on versions of its own {@link History}. One that an operator has forced replaces it whole. If it meets any other that
+ * may be the true one, the server stops.
  */
 public final class DirectoryCopy {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryCopy.class);
     private static final long SAVE_RETRY_MICROS = Micros.ofSeconds(5);
 
+    private static final String FORKED = " has stopped and keeps its files, as it has met another history of the directory. Some servers have"
+            + " been started from old disks. See 'Two histories' in docs/operations.md";
+    private static final String LEFT_BEHIND = " has stopped and keeps its files, as the directory was forced to go on without versions that it"
+            + " has. Copy its data folder if you want to keep that, and start it with an empty one";
+
+    private final int self;
     private final Loop loop;
     private final Loop diskLoop;
     private final DirectoryFile file;
@@ -31,9 +44,16 @@ public final class DirectoryCopy {
     private volatile @Nullable Directory saved;
     private volatile @Nullable String saveFailure;
     private @Nullable CompletableFuture<Void> closed;
+    private final List<Runnable> onReplaced = new ArrayList<>();
+    private final List<Runnable> onFork = new ArrayList<>();
+    private volatile @Nullable Problem fork;
+    private @Nullable History rival;
+    private @Nullable History beaten;
+    private boolean wantsWhole;
     private boolean saving;
 
-    public DirectoryCopy(Loop loop, Loop diskLoop, DirectoryFile file) {
+    public DirectoryCopy(int self, Loop loop, Loop diskLoop, DirectoryFile file) {
+this.self = self;
         this.loop = loop;
         this.diskLoop = diskLoop;
         this.file = file;
@@ -72,27 +92,145 @@ public final class DirectoryCopy {
         onSaved.add(listener);
     }
 
+    /** Tells the listener when the copy has been replaced by one of another history, in which ids may mean other things. */
+    public void onReplaced(Runnable listener) {
+        onReplaced.add(listener);
+    }
+
+    /** Tells the listener when the server must stop serving, voting and discarding. */
+    public void onFork(Runnable listener) {
+        onFork.add(listener);
+    }
+
+    /** Returns why the server has stopped, if it has met another history that may be the true one. That lasts until it restarts. */
+    public @Nullable Problem fork() {
+        return fork;
+    }
+
+    /** Returns the history that has stopped the server, if one has. */
+    public @Nullable History rival() {
+        return rival;
+    }
+
+    /** Tells whether the bookmark lies in the copy's history. */
+    public boolean holds(Bookmark bookmark) {
+        Directory directory = latest;
+        return directory == null ? bookmark.isNone() : directory.history().holds(bookmark);
+    }
+
+    /** Tells whether the bookmark lies in the copy's history, or further on in its present era. */
+    public boolean agreesWith(Bookmark bookmark) {
+        Directory directory = latest;
+        return directory == null || directory.history().agreesWith(bookmark);
+    }
+
+    /** Tells whether the bookmark is of the last history that was found to have lost against this one. */
+    public boolean isBeaten(Bookmark bookmark) {
+        return beaten != null && beaten.bookmark().era() == bookmark.era() && beaten.version() >= bookmark.index();
+    }
+
+    /** Returns the revision of the shares that an update may build on. */
+    public long knownRevision() {
+        return wantsWhole ? 0 : shares().revision();
+    }
+
     /** Takes an update from another server. */
     public void offer(Slice update) {
-        Directory decoded = Directory.decodeUpdate(update, shares());
-        if (decoded != null) {
-            offer(decoded);
+        Directory known = latest;
+        if (known == null) {
+            Directory first = Directory.decodeUpdate(update, Shares.NONE);
+            if (first != null) {
+                take(first);
+            }
+            return;
+        }
+        History other = known.historyOf(update);
+        if (other == null || !meet(other)) {
+            return;
+        }
+        boolean isAhead = known.history().relationOf(other) == History.Relation.AHEAD;
+        boolean isSurelyAhead = isAhead && !other.hasForgotten(known.version());
+        Directory decoded = Directory.decodeUpdate(update, isSurelyAhead ? known.shares() : Shares.NONE);
+        if (decoded == null) {
+            wantsWhole = !isSurelyAhead;
+        } else if (isSurelyAhead) {
+            take(decoded);
+        } else if (isAhead || holdsTheSameReplicas(known, decoded)) {
+            replace(decoded);
+        } else {
+            stop(other, LEFT_BEHIND);
         }
     }
 
-    /** Takes a version, if it is of this server's cluster and newer than the copy. */
-    public void offer(Directory directory) {
+    /** Hears of another server's history, and tells whether that server's directory is wanted here. */
+    public boolean meet(History other) {
         Directory known = latest;
-        if (known == null || (directory.cluster() == known.cluster() && directory.version() > known.version())) {
-            latest = directory;
-            onLearned.forEach(listener -> listener.accept(directory));
-            save();
+        if (known == null || fork != null) {
+            return false;
         }
+        History.Relation relation = known.history().relationOf(other);
+        if (relation == History.Relation.BEATEN) {
+            beaten = other;
+        } else if (relation == History.Relation.RIVAL) {
+            stop(other, FORKED);
+        } else if (relation == History.Relation.FORCED && holdsReplicaOf(known.layout().group(Directory.GROUP))) {
+            stop(other, LEFT_BEHIND);
+        }
+        return fork == null && (relation == History.Relation.AHEAD || relation == History.Relation.FORCED);
+    }
+
+    /** Takes a version that this server's own replica of group 0 has applied. */
+    public void offerOwn(Directory directory) {
+        Directory known = latest;
+        if (fork != null || (known != null && directory.cluster() != known.cluster())) {
+            return;
+        }
+        switch (known == null ? History.Relation.AHEAD : known.history().relationOf(directory.history())) {
+            case BEHIND -> {}
+            case AHEAD -> take(directory);
+            case FORCED -> replace(directory);
+            case BEATEN, RIVAL -> stop(directory.history(), FORKED);
+        }
+    }
+
+    /** Nothing on this server's disk rests on the lost versions, unless they have moved a replica to it or from it. */
+    private boolean holdsTheSameReplicas(Directory lost, Directory forced) {
+        return lost.layout().groups().stream().filter(this::holdsReplicaOf).allMatch(group -> {
+            int number = group.number();
+            return number <= forced.layout().groupCount()
+                    && forced.layout().group(number).move() == group.move()
+                    && forced.layout().group(number).holders().equals(group.holders());
+        });
+    }
+
+    private boolean holdsReplicaOf(GroupEntry group) {
+        return group.holders().contains(self) || group.leaving().contains(self);
+    }
+
+    private void replace(Directory directory) {
+        LOG.warn("This server's directory is not of the cluster's present history, and is replaced whole");
+        take(directory);
+        onReplaced.forEach(Runnable::run);
+    }
+
+    private void stop(History other, String why) {
+        rival = other;
+        var problem = new Problem(Problem.Code.TRY_ELSEWHERE, "server " + self + why);
+        fork = problem;
+        LOG.error(problem.text());
+        onFork.forEach(Runnable::run);
+    }
+
+    private void take(Directory directory) {
+        latest = directory;
+        wantsWhole = false;
+        onLearned.forEach(listener -> listener.accept(directory));
+        save();
     }
 
     /** Starts from what the disk holds. It is written again, as one of its two files may be damaged. */
     public void resume(Directory loaded) {
-        offer(loaded);
+        offerOwn(loaded);
         noteSaved(loaded);
     }
 
@@ -119,7 +257,7 @@ public final class DirectoryCopy {
                 loop.execute(() -> {
                     saving = false;
                     noteSaved(directory);
-                    if (version() > directory.version()) {
+                    if (!directory.equals(latest)) {
                         save();
                     }
                 });

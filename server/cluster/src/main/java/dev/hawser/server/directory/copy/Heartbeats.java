@@ -1,5 +1,9 @@
 package dev.hawser.server.directory.copy;
 
+import java.util.TreeMap;
+import java.util.Map;
+import dev.hawser.server.directory.History;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -31,7 +35,9 @@ public final class Heartbeats {
     private final List<Integer> seeds;
     private final Supplier<Fitness> fitness;
     private final long run;
-    private long nextFetchMicros;
+    private final Map<Integer, Bookmark> copiesByServer = new TreeMap<>();
+private final Map<Integer, Long> toldAtMicrosByServer = new TreeMap<>();
+private long nextFetchMicros;
     private long nextComplaintMicros;
 
     /** The courier must take no bypass, as heartbeats are what shows that the direct way works. */
@@ -75,19 +81,55 @@ public final class Heartbeats {
             return;
         }
         paths.onHeartbeat(from, heartbeat);
-        if (heartbeat.version() > copy.version() && loop.nowMicros() >= nextFetchMicros) {
-            nextFetchMicros = loop.nowMicros() + paths.silence().resendMicros();
-            send(from, new ToServer.AskDirectory(copy.shares().revision()));
+        var theirs = new Bookmark(Directory.GROUP, heartbeat.era(), heartbeat.version());
+        copiesByServer.put(from, theirs);
+        History rival = copy.rival();
+        if (directory != null && rival != null) {
+            // Those of its own history may not be in reach of the other, and those of the other must judge for themselves.
+            tell(from, copy.agreesWith(theirs) ? rival : directory.history());
+        } else if (directory != null && copy.isBeaten(theirs)) {
+            complain("Server " + from + " has a history of the directory that this cluster has left, and is ignored");
+            tell(from, directory.history());
+        } else if (directory == null ? heartbeat.version() > 0 : !copy.holds(theirs)) {
+            fetchFrom(from);
         } else if (heartbeat.version() < copy.version()) {
             // It may be new or removed, and then gets no other heartbeat.
             send(from, heartbeat());
         }
     }
 
+    /** Tells whether the server may be of another history, so that what it leads may be too. */
+    public boolean isSuspect(int server) {
+        Bookmark theirs = copiesByServer.get(server);
+        return theirs != null && !copy.agreesWith(theirs);
+    }
+
+    public void onOtherHistory(int from, ToServer.OtherHistory other) {
+        if (copiesByServer.containsKey(from) && copy.meet(other.history())) {
+            fetchFrom(from);
+        }
+    }
+
+    private void fetchFrom(int server) {
+        if (loop.nowMicros() >= nextFetchMicros) {
+            nextFetchMicros = loop.nowMicros() + paths.silence().resendMicros();
+            send(server, new ToServer.AskDirectory(copy.knownRevision()));
+        }
+    }
+
+    private void tell(int server, History history) {
+        Long toldAtMicros = toldAtMicrosByServer.get(server);
+        if (toldAtMicros == null || loop.nowMicros() - toldAtMicros >= paths.silence().resendMicros()) {
+            toldAtMicrosByServer.put(server, loop.nowMicros());
+            send(server, heartbeat());
+            send(server, new ToServer.OtherHistory(history));
+        }
+    }
+
     public void onAskDirectory(int from, ToServer.AskDirectory ask) {
         Directory directory = copy.latest();
-        if (directory != null) {
-            send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownRevision())));
+        if (directory != null && copy.fork() == null) {
+send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownRevision())));
         }
     }
 
@@ -127,7 +169,7 @@ public final class Heartbeats {
                 now.fitToLead(),
                 now.takesProcesses(),
                 now.load(),
-                now.heap());
+                now.heap(), directory == null ? 0 : directory.history().bookmark().era());
     }
 
     private void complain(String text) {

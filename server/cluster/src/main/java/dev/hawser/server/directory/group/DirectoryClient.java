@@ -143,7 +143,7 @@ public final class DirectoryClient {
             copy.offer(decided.update());
         }
         Answer<Directory> answer = finish(decided.request());
-        Problem refusal = decided.refusal();
+        Problem refusal = copy.fork() != null ? copy.fork() : decided.refusal();
         if (refusal != null) {
             answer.fail(refusal);
         } else {
@@ -181,11 +181,18 @@ public final class DirectoryClient {
             finish(number).fail(UNAVAILABLE);
             return;
         }
+        Problem fork = copy.fork();
+        if (fork != null) {
+            // The answer never comes within the call that submits.
+            Answer<Directory> answer = finish(number);
+            loop.execute(() -> answer.fail(fork));
+            return;
+        }
         Directory directory = copy.latest();
         if (directory != null) {
             // Commands are few, so all replicas get each, and nobody has to know which of them leads.
             var request =
-                    new Request(number, directory.version(), directory.shares().revision(), waiting.command());
+                    new Request(number, directory.history().bookmark(), directory.shares().revision(), waiting.command());
             for (int holder : directory.layout().group(Directory.GROUP).holders()) {
                 courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
             }

@@ -1,5 +1,7 @@
 package dev.hawser.server.directory.group;
 
+import java.util.random.RandomGenerator;
+import dev.hawser.kernel.wire.Bookmark;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -26,11 +28,15 @@ import org.jspecify.annotations.Nullable;
 /** A replica of group 0, and its leader. It runs on the server's control loop. */
 public final class DirectoryMachine implements StateMachine {
     private static final int MAX_PROPOSALS = 256;
+    /** A force skips at least so many ids for shares, and up to five times as many, so that two forces are unlikely to land together. */
+    private static final int FEWEST_SKIPPED_IDS = 1 << 20;
+
     private static final Slice NO_UPDATE = new Slice(new byte[0], 0, 0);
 
     private final Courier courier;
     private final ClusterClock clock;
     private final DirectoryCopy copy;
+private final RandomGenerator random;
 
     /** What this leader has proposed, in the order in which it will be applied. */
     private final Deque<Proposal> proposals = new ArrayDeque<>();
@@ -38,8 +44,10 @@ public final class DirectoryMachine implements StateMachine {
     private @Nullable Replica replica;
     private @Nullable DirectoryState state;
     private boolean leading;
+private int forces;
 
-    public DirectoryMachine(Courier courier, ClusterClock clock, DirectoryCopy copy) {
+    public DirectoryMachine(Courier courier, ClusterClock clock, DirectoryCopy copy, RandomGenerator random) {
+this.random = random;
         this.courier = courier;
         this.clock = clock;
         this.copy = copy;
@@ -57,6 +65,12 @@ public final class DirectoryMachine implements StateMachine {
         courier.close(Mailbox.Kind.GROUP, Directory.GROUP);
     }
 
+    /** Hears that an operator has forced this replica. Whichever of the forced replicas leads first logs that. */
+    public void onForced() {
+        Directory own = copy.latest();
+        forces = own == null ? 1 : own.history().forces() + 1;
+    }
+
     @Override
     public void onLead(int term) {
         leading = true;
@@ -68,10 +82,13 @@ public final class DirectoryMachine implements StateMachine {
                     courier.self(),
                     new Request(
                             0,
-                            own.version(),
+                            own.history().bookmark(),
                             own.shares().revision(),
                             new Command.Adopt(new DirectoryState(own, fencedThrough))));
         }
+        int idsToSkip = random.nextInt(FEWEST_SKIPPED_IDS, 5 * FEWEST_SKIPPED_IDS);
+        var era = new Command.BeginEra(random.nextLong() | 1, forces, idsToSkip);
+        propose(courier.self(), new Request(1, Bookmark.none(Directory.GROUP), 0, era));
     }
 
     @Override
@@ -138,7 +155,9 @@ public final class DirectoryMachine implements StateMachine {
         boolean repeated = proposals.stream()
                 .anyMatch(proposal ->
                         proposal.server() == server && proposal.request().number() == request.number());
-        if (leading && replica != null && !repeated && proposals.size() < MAX_PROPOSALS) {
+        // A command from another history would mean other shares by its ids.
+        boolean isOfThisHistory = copy.holds(request.copy());
+        if (leading && replica != null && isOfThisHistory && !repeated && proposals.size() < MAX_PROPOSALS) {
             proposals.add(new Proposal(server, request));
             Command command = request.command();
             if (command instanceof Command.Ordered order && order.ticket().expiry() < clock.now()) {
@@ -151,13 +170,13 @@ public final class DirectoryMachine implements StateMachine {
     private void become(DirectoryState next) {
         state = next;
         clock.witness(next.timeReached());
-        copy.offer(next.directory());
+        copy.offerOwn(next.directory());
     }
 
     private void answer(Proposal proposal, @Nullable Problem refusal, Directory directory) {
         Request request = proposal.request();
         Slice update =
-                request.version() >= directory.version() ? NO_UPDATE : directory.encodeUpdate(request.knownRevision());
+                request.copy().index() >= directory.version() ? NO_UPDATE : directory.encodeUpdate(request.knownRevision());
         courier.send(Mailbox.ofServer(proposal.server()), new ToServer.Decided(request.number(), refusal, update));
     }
 }

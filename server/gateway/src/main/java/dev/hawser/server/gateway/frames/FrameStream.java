@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
@@ -93,8 +94,10 @@ public final class FrameStream {
      * Has the shares join at one frame, or fails the request. It takes over the holds on them.
      *
      * @param views for each share, the view of the old copy that the process has. It is empty if there are no such copies
+     * @param directory the version in which the shares were found, or a later one
      */
-    public void join(int request, List<OpenShare> shares, List<Long> views) {
+    public void join(int request, List<OpenShare> shares, List<Long> views, Bookmark directory) {
+bookmarks.tellDirectory(directory);
         joins.add(request, shares, views);
     }
 

@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.server.directory.Directory;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
@@ -132,7 +134,7 @@ final class Connection implements Link.Listener {
                     Code.WRONG_CLUSTER, "this is not the cluster that the client's copies came from; connect afresh");
         }
         Problem closedBecause = services.reception().whyClosed();
-        if (closedBecause != null && !(hello.operator() && closedBecause.equals(Reception.CUT_OFF))) {
+        if (closedBecause != null && !(hello.operator() && admitsOperator(hello, closedBecause))) {
             return closedBecause;
         }
         if (services.routes().isImpossible(hello.view())
@@ -146,12 +148,41 @@ final class Connection implements Link.Listener {
         return null;
     }
 
+    /** An operator must be able to ask for the status, which says what is wrong. */
+    private boolean admitsOperator(Hello hello, Problem closedBecause) {
+        return closedBecause.equals(Reception.CUT_OFF)
+                || (closedBecause.equals(services.catalog().fork()) && hello.shares().isEmpty());
+    }
+
+    /** Goes on unless the process has its ids for shares from another history of the directory. */
+    private void ifIdsAgree(Hello hello, Runnable nextStep) {
+        Catalog catalog = services.catalog();
+        for (Bookmark bookmark : hello.bookmarks()) {
+            if (bookmark.group() == Directory.GROUP && !catalog.agreesWith(bookmark)) {
+                catalog.judge(bookmark, services.routes().loop(), whileOpen(held -> {
+                    if (held) {
+                        nextStep.run();
+                    } else {
+                        dismiss(Bookmarks.LOST);
+                    }
+                }));
+                return;
+            }
+        }
+        nextStep.run();
+    }
+
     private void findShares(Hello hello, Identity identity) {
         firstIdentity = identity;
         if (hello.shares().isEmpty()) {
-            welcome(hello, identity, List.of());
+ifIdsAgree(hello, () -> welcome(hello, identity, List.of()));
         } else {
-            Answer<List<ShareEntry>> found = whileOpen(shares -> welcome(hello, identity, shares));
+            // The search may bring a newer directory, so the bookmark is judged after it.
+Answer<List<ShareEntry>> found = Answer.of(shares -> {
+if (!closed) {
+ifIdsAgree(hello, () -> welcome(hello, identity, shares));
+}
+}, problem -> ifIdsAgree(hello, () -> dismiss(problem)));
             services.catalog().findByIds(hello.shares(), services.routes().loop(), found);
         }
     }

@@ -43,7 +43,11 @@ public final class Reception {
         if (draining) {
             return DRAINING;
         }
-        if (pauses.get() > 0) {
+        Problem fork = catalog.fork();
+if (fork != null) {
+return fork;
+}
+if (pauses.get() > 0) {
             return STARTING_AFRESH;
         }
         if (catalog.cluster() == 0) {

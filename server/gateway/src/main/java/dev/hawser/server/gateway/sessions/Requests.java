@@ -187,7 +187,7 @@ final class Requests {
         } else if (frames.heldCountWith(shares) > maxOpenShares) {
             fail(request, new Problem(Code.INVALID, "a session may have at most " + maxOpenShares + " shares open"));
         } else {
-            frames.join(request, services.hold(shares, caller.identity()), views);
+            frames.join(request, services.hold(shares, caller.identity()), views, services.catalog().bookmark());
         }
     }
 

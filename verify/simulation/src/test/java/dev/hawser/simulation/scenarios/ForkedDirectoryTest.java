@@ -1,0 +1,242 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
+import dev.hawser.SharedMap;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.admin.ServerReport;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.Timeline;
+import dev.hawser.server.directory.Answer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A directory that goes on without some of its versions has two histories. They must never mix. */
+class ForkedDirectoryTest {
+    private final Dice dice = new Dice(1);
+    private SimulatedCluster cluster = start(Shape.plain(3, 3, 1));
+
+    @Test
+    void aGatewayThatWasOffDuringAForceTakesTheForcedDirectory() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(gateway, "public", "notice");
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        putBack(List.of(2, 3, other.id()), copies);
+        force(other);
+        put(other, "payroll", "salary");
+
+        gateway.start();
+        passSeconds(3);
+
+        assertThat(gateway.catalog().share("public")).isNull();
+        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
+        assertThat(keys(gateway, "public")).isEmpty();
+    }
+
+    @Test
+    void aNewShareDoesNotGetTheObjectsOfOneThatTheDirectoryHasLost() {
+        cluster = start(Shape.plain(1, 2, 2));
+        SimulatedServer gateway = cluster.gateways().get(0);
+        int directory = status(gateway).groups().get(0).leader();
+        SimulatedServer holder = cluster.server(status(gateway).groups().get(2).leader());
+        assertThat(holder.id()).isNotEqualTo(directory);
+put(gateway, "first", "takes group 1");
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(gateway, "payroll", "salary");
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        putBack(List.of(gateway.id()), copies);
+        cluster.server(directory).swapDisk(new SimulatedDisk(dice.fork()));
+        cluster.server(directory).start();
+        passSeconds(3);
+        admin(gateway, "force-rejoin", Order.forGroup(0));
+admin(gateway, "force-rejoin", Order.forGroup(1));
+        passSeconds(7);
+
+        holder.start();
+        passSeconds(3);
+
+        assertThat(keys(gateway, "public")).isEmpty();
+        assertThat(status(gateway).problems()).isEmpty();
+    }
+
+    @Test
+    void aStoreThatWasLeftBehindByAForceStopsAlone() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(gateway, "public", "notice");
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        putBack(List.of(2, 3, gateway.id()), copies);
+        force(gateway);
+
+        cluster.server(1).start();
+        passSeconds(3);
+
+        assertHasStopped(cluster.server(1));
+        assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("server 1 has stopped"));
+        put(gateway, "payroll", "salary");
+    }
+
+    @Test
+    void aNewerGatewayStopsStoresThatWerePutBackUntilItsFolderIsEmptied() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(gateway, "public", "notice");
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        putBack(List.of(1, 2, 3, other.id()), copies);
+        put(other, "payroll", "salary");
+
+        gateway.start();
+        SimulatedClient reader = cluster.newClient(0, List.of(gateway));
+        var opening = reader.open(List.of("public"));
+        passSeconds(3);
+
+        if (opening.isDone() && !opening.isCompletedExceptionally()) {
+            assertThat(map(reader, "public").entries(reader.hawser().snapshot())).isEmpty();
+        }
+        cluster.stores().forEach(this::assertHasStopped);
+        assertThat(status(other).problems()).anyMatch(problem -> problem.contains("Two histories"));
+
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        gateway.swapDisk(new SimulatedDisk(dice.fork()));
+        cluster.servers().forEach(SimulatedServer::start);
+        cluster.awaitReady();
+        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
+    }
+
+    @Test
+    void aProcessDoesNotResumeAnotherShareUnderTheIdOfItsOwn() {
+        cluster = start(Shape.plain(3, 3, 2));
+        SimulatedServer gateway = cluster.gateways().get(0);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        SimulatedClient old = put(gateway, "public", "notice");
+        old.process().pause(Micros.ofSeconds(600));
+        putBack(List.of(1, 2, 3, gateway.id()), copies);
+        put(gateway, "payroll", "salary");
+        admin(gateway, "move", Json.read("{\"share\": \"payroll\", \"group\": 2}", Order.class));
+        passSeconds(3);
+        cluster.silenceGroup(1);
+
+        old.process().resume();
+        passSeconds(5);
+
+        assertThat(old.hawser().state()).isEqualTo(ConnectionState.CLOSED);
+    }
+
+    /** The former voters cannot tell their start from one after a power cut. Only server 1 then meets the others. */
+    @Test
+    void aRevivedClusterStopsAtItsFirstContactWithANewerServerAndDestroysNothing() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        List<SimulatedServer> former = cluster.stores();
+        put(gateway, "yard", "early");
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        List<SimulatedServer> present = List.of(addServer(true), addServer(true), addServer(true));
+        former.forEach(server -> admin(gateway, "drain", Order.forServer(server.id())));
+        for (int i = 0; i < 60 && !status(gateway).settled(); i++) {
+            passSeconds(1);
+        }
+        put(gateway, "yard", "late");
+        List<String> old = former.stream().map(SimulatedServer::host).toList();
+        cluster.network().partition(host -> old.indexOf(host) > 0, host -> !old.contains(host));
+        Runnable meet = cluster.network().partition(old.get(0)::equals, host -> !old.contains(host));
+        putBack(List.of(1, 2, 3), copies);
+        assertThat(former).allMatch(SimulatedServer::isReady);
+
+        meet.run();
+        passSeconds(3);
+
+        former.forEach(this::assertHasStopped);
+        assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("server 1 has stopped"));
+        assertThat(present).allMatch(SimulatedServer::isReady);
+        assertThat(keys(gateway, "yard")).containsOnlyKeys("early", "late");
+    }
+
+    private void assertHasStopped(SimulatedServer server) {
+        ServerReport report = await(server.report());
+        assertThat(report.ready()).isFalse();
+        assertThat(report.replicas())
+                .hasSize(cluster.shape().groups() + 1)
+                .allMatch(replica -> replica.status().role() == ReplicaStatus.Role.STOPPED);
+    }
+
+    private SimulatedCluster start(Shape shape) {
+        var started = new SimulatedCluster(shape, dice.fork(), new Timeline(null));
+        started.awaitReady();
+        started.timeline().runFor(Micros.ofSeconds(2));
+        return started;
+    }
+
+    private SimulatedServer addServer(boolean store) {
+        SimulatedServer server = cluster.addServer(store, !store);
+        server.start();
+        cluster.awaitReady();
+        passSeconds(1);
+        return server;
+    }
+
+    private static List<SimulatedDisk> copyDisks(List<SimulatedServer> servers) {
+        return servers.stream().map(server -> server.disk().copy()).toList();
+    }
+
+    private void putBack(List<Integer> ids, List<SimulatedDisk> copies) {
+        ids.forEach(id -> cluster.server(id).swapDisk(copies.get(id - 1)));
+        ids.forEach(id -> cluster.server(id).start());
+        passSeconds(3);
+    }
+
+    private void force(SimulatedServer via) {
+        admin(via, "force-rejoin", Order.forGroup(null));
+        passSeconds(7);
+    }
+
+    private ClusterStatus status(SimulatedServer via) {
+        return Json.read(admin(via, "status", Order.forGroup(null)), ClusterStatus.class);
+    }
+
+    private String admin(SimulatedServer via, String command, Order order) {
+        var result = new CompletableFuture<String>();
+        via.catalog().admin(command, Json.write(order), via.process().newLoop("operator", 10),
+                Answer.of(result::complete, problem -> result.completeExceptionally(new AssertionError(problem))));
+        return await(result);
+    }
+
+    private SimulatedClient put(SimulatedServer via, String share, String key) {
+        SimulatedClient process = cluster.connect(cluster.newClient(0, List.of(via)), List.of(share));
+        assertThat(await(process.hawser().runAsync(tx -> map(process, share).put(tx, key, "value"))))
+                .isInstanceOf(Outcome.Committed.class);
+        passSeconds(1);
+        return process;
+    }
+
+    private Map<String, String> keys(SimulatedServer via, String share) {
+        SimulatedClient process = cluster.connect(cluster.newClient(0, List.of(via)), List.of(share));
+        return map(process, share).entries(process.hawser().snapshot());
+    }
+
+    private static SharedMap<String, String> map(SimulatedClient process, String share) {
+        return process.share(share).map("things", String.class);
+    }
+
+    private void passSeconds(int seconds) {
+        cluster.timeline().runFor(Micros.ofSeconds(seconds));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        return cluster.await(future, Micros.ofSeconds(30), "the story goes on");
+    }
+}
