@@ -14,4 +14,4 @@ no leader whose heartbeat is of an unknown era, and a process whose ids are from
 **Cost.** Each election in group 0 makes a version, which every server fetches and saves. A copy lists up to 1,024 eras, of about 10 bytes each. A copy that is older than those is replaced whole without a check.
 After a deliberate rollback, a single server that was not put back can stop the cluster, until its folder is emptied and the others are restarted. The peers' protocol, the directory's file and its log have changed.
 
-**Test.** `ForkedDirectoryTest`. Two tests in `DirectoryTest` expected the very next id after a force. They now demand an id above all earlier ones, and the same list of shares.
+**Test.** `ForkedDirectoryTest`. Two tests in `DirectoryTest` expected the very next id after a force. They now demand an id above all earlier ones, and the same list of shares. `Echoes` and `LateOrdersTest` read requests to the directory by hand, and follow their new layout.

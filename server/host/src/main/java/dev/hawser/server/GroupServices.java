@@ -57,11 +57,11 @@ record GroupServices(
         }
 
         @Override
-public void onForced() {
-machine.onForced();
-}
+        public void onForced() {
+            machine.onForced();
+        }
 
-@Override
+        @Override
         public void close() {
             machine.close();
         }

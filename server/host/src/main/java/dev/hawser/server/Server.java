@@ -1,9 +1,9 @@
 package dev.hawser.server;
 
-import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.Replication;
 import dev.hawser.replication.world.Disk;
@@ -157,9 +157,9 @@ public final class Server {
                         lanes)
                 : null;
         shutdown = new Shutdown(control, replicas, gateway, this::fallSilent);
-copy.onReplaced(this::restartGateway);
-// A replica may be in the middle of applying the version that has shown the fork.
-copy.onFork(() -> loop.execute(this::stopServing));
+        copy.onReplaced(this::restartGateway);
+        // A replica may be in the middle of applying the version that has shown the fork.
+        copy.onFork(() -> loop.execute(this::stopServing));
     }
 
     /**
@@ -286,7 +286,8 @@ copy.onFork(() -> loop.execute(this::stopServing));
         Directory directory = control.copy().latest();
         watchDisk();
         watchHeap();
-        ready = control.copy().fork() == null && isDiskWorking()
+        ready = control.copy().fork() == null
+                && isDiskWorking()
                 && directory != null
                 && membership.isMember()
                 && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout()))
@@ -327,7 +328,10 @@ copy.onFork(() -> loop.execute(this::stopServing));
     private Heartbeats.Fitness fitness() {
         boolean takesProcesses = gateway != null && isReady();
         int load = gateway == null ? 0 : gateway.load();
-        return replicas == null || shutdown.hasBegun() || !isDiskWorking() || control.copy().fork() != null
+        return replicas == null
+                        || shutdown.hasBegun()
+                        || !isDiskWorking()
+                        || control.copy().fork() != null
                 ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel)
                 : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, heapLevel);
     }
@@ -384,7 +388,11 @@ copy.onFork(() -> loop.execute(this::stopServing));
                                 control.self(),
                                 isReady(),
                                 control.copy().version(),
-                                Optional.ofNullable(control.copy().fork()).map(Problem::text).orElse(null), diskFailure(), diskHangs,
+                                Optional.ofNullable(control.copy().fork())
+                                        .map(Problem::text)
+                                        .orElse(null),
+                                diskFailure(),
+                                diskHangs,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 placement,

@@ -1,8 +1,8 @@
 package dev.hawser.server;
 
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
@@ -131,7 +131,9 @@ final class ServerCatalog implements Catalog {
     @Override
     public Bookmark bookmark() {
         Directory directory = control.copy().latest();
-        return directory == null ? Bookmark.none(Directory.GROUP) : directory.history().bookmark();
+        return directory == null
+                ? Bookmark.none(Directory.GROUP)
+                : directory.history().bookmark();
     }
 
     @Override
@@ -142,7 +144,10 @@ final class ServerCatalog implements Catalog {
     @Override
     public void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer) {
         Answer<Boolean> onLoop = answer.on(loop);
-        control.loop().execute(() -> control.client().refresh(onLoop.after(fresh -> onLoop.accept(fresh.history().holds(bookmark)))));
+        control.loop()
+                .execute(() -> control.client()
+                        .refresh(onLoop.after(
+                                fresh -> onLoop.accept(fresh.history().holds(bookmark)))));
     }
 
     @Override

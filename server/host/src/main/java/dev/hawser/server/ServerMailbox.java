@@ -29,8 +29,8 @@ record ServerMailbox(
     public void handle(int from, ToServer message) {
         if (message instanceof ToServer.Leading leading) {
             if (!heartbeats.isSuspect(from)) {
-            paths.onLeading(leading.group(), from, leading.term(), leading.settled());
-            slowLeaders.heard(from, leading);
+                paths.onLeading(leading.group(), from, leading.term(), leading.settled());
+                slowLeaders.heard(from, leading);
             }
         } else if (message instanceof ToServer.OtherHistory other) {
             heartbeats.onOtherHistory(from, other);
@@ -49,9 +49,9 @@ record ServerMailbox(
         } else if (message instanceof ToServer.AskDirectory ask) {
             heartbeats.onAskDirectory(from, ask);
         } else if (message instanceof ToServer.DirectoryUpdate update) {
-            heartbeats.onUpdate(update);
+            heartbeats.onUpdate(from, update);
         } else if (message instanceof ToServer.Decided decided) {
-            client.onDecided(decided);
+            client.onDecided(from, decided);
         } else if (message instanceof ToServer.Dropped dropped) {
             deletions.onDropped(dropped.share());
         } else if (message instanceof ToServer.AskReport ask) {

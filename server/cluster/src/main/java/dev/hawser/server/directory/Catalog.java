@@ -1,9 +1,9 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.kernel.wire.Problem;
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.peers.Roster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

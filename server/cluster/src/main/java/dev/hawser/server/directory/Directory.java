@@ -14,7 +14,8 @@ public record Directory(
         long cluster,
         Secret secret,
         SharePlacement placement,
-        History history, Provenance provenance,
+        History history,
+        Provenance provenance,
         Layout layout,
         Shares shares) {
     /** The group whose log decides the directory. */
@@ -36,7 +37,8 @@ public record Directory(
         return new Directory(
                 founding.cluster(),
                 founding.secret(),
-                founding.placement(), History.FOUNDED,
+                founding.placement(),
+                History.FOUNDED,
                 provenance,
                 Layout.founded(founding),
                 Shares.NONE);
@@ -62,7 +64,8 @@ public record Directory(
     Directory beginningEra(long era, int forces, int idsToSkip) {
         boolean isForced = forces > history.forces();
         History next = history.nextIn(era, Math.max(forces, history.forces()));
-        return new Directory(cluster, secret, placement, next, provenance, layout, isForced ? shares.skipping(idsToSkip) : shares);
+        return new Directory(
+                cluster, secret, placement, next, provenance, layout, isForced ? shares.skipping(idsToSkip) : shares);
     }
 
     Directory with(Provenance next) {
@@ -86,7 +89,7 @@ public record Directory(
     /** Encodes this version for someone who has a revision of its shares. */
     public Slice encodeUpdate(long knownRevision) {
         ByteWriter out = new ByteWriter().writeLong(cluster);
-history.write(out);
+        history.write(out);
         secret.write(out);
         out.writeEnum(placement);
         provenance.write(out);

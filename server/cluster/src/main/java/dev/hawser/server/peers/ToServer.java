@@ -1,6 +1,5 @@
 package dev.hawser.server.peers;
 
-import dev.hawser.server.directory.History;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -8,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.History;
 import dev.hawser.server.directory.Outage;
 import dev.hawser.server.memory.Heap;
 import java.util.List;
@@ -50,7 +50,9 @@ public sealed interface ToServer extends Message {
             List<Integer> fitToLead,
             boolean takesProcesses,
             int load,
-            Heap.Level heap, long era) implements ToServer {
+            Heap.Level heap,
+            long era)
+            implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(2)
@@ -61,7 +63,8 @@ public sealed interface ToServer extends Message {
                     .writeInts(fitToLead)
                     .writeBoolean(takesProcesses)
                     .writeVarint(load)
-                    .writeEnum(heap).writeLong(era);
+                    .writeEnum(heap)
+                    .writeLong(era);
         }
     }
 
@@ -204,7 +207,8 @@ public sealed interface ToServer extends Message {
                         in.readList(ByteReader::readInt),
                         in.readBoolean(),
                         in.readInt(),
-                        in.readEnum(Heap.Level.values()), in.readLong());
+                        in.readEnum(Heap.Level.values()),
+                        in.readLong());
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

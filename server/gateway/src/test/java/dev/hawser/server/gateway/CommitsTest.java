@@ -10,6 +10,7 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.Submit;
@@ -113,6 +114,16 @@ class CommitsTest {
         scene.second.vote(attempt, no(Reason.CONFLICT));
         assertThat(process.take(Denied.class)).hasSize(1);
         assertThat(scene.second.take(ToGroup.Check.class)).hasSize(1);
+    }
+
+    @Test
+    void aBookmarkDoesNotMakeTheGatewayBelieveInAGroup() {
+        process.say(new ToGateway.Bookmarks(List.of(new Bookmark(200, 7, 1))));
+        scene.runMillis(100);
+
+        process.say(new Submit(scene.attempt(scene.newId(0), yard, berth), List.of(0, 200)));
+
+        assertThat(process.take(Refused.class)).hasSize(1);
     }
 
     @Test

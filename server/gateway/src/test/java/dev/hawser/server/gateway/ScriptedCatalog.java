@@ -1,8 +1,8 @@
 package dev.hawser.server.gateway;
 
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;

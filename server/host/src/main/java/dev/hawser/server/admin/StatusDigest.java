@@ -21,7 +21,9 @@ import dev.hawser.server.placement.Planner;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.store.GroupReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -116,8 +118,18 @@ final class StatusDigest {
 
     private List<String> problems() {
         List<String> problems = new ArrayList<>();
-        replies.values().stream().map(reply -> reply.report().fork()).filter(Objects::nonNull).forEach(problems::add);
-        groups.forEach(group -> group.trouble().ifPresent(problems::add));
+        Set<Integer> forked = new HashSet<>();
+        replies.forEach((server, reply) -> {
+            String fork = reply.report().fork();
+            if (fork != null) {
+                forked.add(server);
+                problems.add(fork);
+            }
+        });
+        // To start or to force a group would be the wrong advice if a fork has stopped it.
+        groups.stream()
+                .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
+                .forEach(group -> group.trouble().ifPresent(problems::add));
         for (ServerEntry server : directory.layout().members()) {
             Survey.Reply reply = replies.get(server.id());
             if (reply == null && server.standing() == ServerEntry.Standing.LEAVING) {
@@ -134,7 +146,7 @@ final class StatusDigest {
                 problems.add("the disk of server %d hangs. Check it, and restart no other server meanwhile"
                         .formatted(server.id()));
             }
-            if (reply != null && reply.report().diskFailure() == null) {
+            if (reply != null && reply.report().diskFailure() == null && !forked.contains(server.id())) {
                 problems.addAll(lostReplicas(server, reply.report()));
             }
             if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {

@@ -32,9 +32,9 @@ public interface GroupService {
     }
 
     /** Hears that an operator has forced the replica to vote. */
-default void onForced() {}
+    default void onForced() {}
 
-void close();
+    void close();
 
     /** Makes the service of a group, on the loop that it will use. */
     interface Factory {

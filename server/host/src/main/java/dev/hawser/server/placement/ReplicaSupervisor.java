@@ -99,7 +99,7 @@ final class ReplicaSupervisor {
         LOG.warn("An operator forces this server's replica of group {} to vote", group);
         outageId++;
         service.onForced();
-replica.forceRejoin();
+        replica.forceRejoin();
     }
 
     /** Gives up leadership now, and whenever it comes back. */

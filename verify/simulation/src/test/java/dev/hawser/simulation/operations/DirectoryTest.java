@@ -130,7 +130,7 @@ class DirectoryTest {
 
         site.awaitStatus(status -> status.groups().stream().allMatch(group -> group.leader() != 0));
         assertThat(site.create(2, "berth").get(0).id()).isGreaterThan(1);
-assertThat(site.list(2)).containsExactly("berth", "yard");
+        assertThat(site.list(2)).containsExactly("berth", "yard");
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ServerReport;
+import dev.hawser.server.directory.Answer;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
@@ -18,7 +19,6 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
-import dev.hawser.server.directory.Answer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +55,7 @@ class ForkedDirectoryTest {
         int directory = status(gateway).groups().get(0).leader();
         SimulatedServer holder = cluster.server(status(gateway).groups().get(2).leader());
         assertThat(holder.id()).isNotEqualTo(directory);
-put(gateway, "first", "takes group 1");
+        put(gateway, "first", "takes group 1");
         List<SimulatedDisk> copies = copyDisks(cluster.servers());
         put(gateway, "payroll", "salary");
         cluster.servers().forEach(SimulatedServer::cutPower);
@@ -64,7 +64,7 @@ put(gateway, "first", "takes group 1");
         cluster.server(directory).start();
         passSeconds(3);
         admin(gateway, "force-rejoin", Order.forGroup(0));
-admin(gateway, "force-rejoin", Order.forGroup(1));
+        admin(gateway, "force-rejoin", Order.forGroup(1));
         passSeconds(7);
 
         holder.start();
@@ -107,7 +107,8 @@ admin(gateway, "force-rejoin", Order.forGroup(1));
         passSeconds(3);
 
         if (opening.isDone() && !opening.isCompletedExceptionally()) {
-            assertThat(map(reader, "public").entries(reader.hawser().snapshot())).isEmpty();
+            assertThat(map(reader, "public").entries(reader.hawser().snapshot()))
+                    .isEmpty();
         }
         cluster.stores().forEach(this::assertHasStopped);
         assertThat(status(other).problems()).anyMatch(problem -> problem.contains("Two histories"));
@@ -210,8 +211,14 @@ admin(gateway, "force-rejoin", Order.forGroup(1));
 
     private String admin(SimulatedServer via, String command, Order order) {
         var result = new CompletableFuture<String>();
-        via.catalog().admin(command, Json.write(order), via.process().newLoop("operator", 10),
-                Answer.of(result::complete, problem -> result.completeExceptionally(new AssertionError(problem))));
+        via.catalog()
+                .admin(
+                        command,
+                        Json.write(order),
+                        via.process().newLoop("operator", 10),
+                        Answer.of(
+                                result::complete,
+                                problem -> result.completeExceptionally(new AssertionError(problem))));
         return await(result);
     }
 

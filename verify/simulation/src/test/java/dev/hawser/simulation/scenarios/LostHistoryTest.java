@@ -91,6 +91,21 @@ class LostHistoryTest {
         assertThat(entries(planner)).containsOnlyKeys("C-299");
     }
 
+    @Test
+    void aProcessThatIsHoursAheadOfItsClusterIsClosed() {
+        SimulatedClient old = connectWithABox();
+        lose(Loss.ROLLBACK, () -> {
+            cluster.jumpClock(cluster.stores().get(0).process(), Micros.ofSeconds(7_200));
+            passSeconds(10);
+            move(old, "A-2");
+            cluster.gateways().get(0).swapDisk(new SimulatedDisk(dice.fork()));
+        });
+        cluster.gateways().forEach(SimulatedServer::start);
+        passSeconds(5);
+
+        assertIsClosedAndShowsNothing(old);
+    }
+
     /** The lost commit lies so close to the last that survives that no time could tell it from a pledge. */
     @Test
     void theLossOfASingleMomentIsNoticed() {

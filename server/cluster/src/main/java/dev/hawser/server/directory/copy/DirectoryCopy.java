@@ -1,13 +1,13 @@
 package dev.hawser.server.directory.copy;
 
-import dev.hawser.server.directory.GroupEntry;
-import dev.hawser.server.directory.History;
-import dev.hawser.kernel.wire.Problem;
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.History;
 import dev.hawser.server.directory.Shares;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,10 +29,12 @@ public final class DirectoryCopy {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryCopy.class);
     private static final long SAVE_RETRY_MICROS = Micros.ofSeconds(5);
 
-    private static final String FORKED = " has stopped and keeps its files, as it has met another history of the directory. Some servers have"
-            + " been started from old disks. See 'Two histories' in docs/operations.md";
-    private static final String LEFT_BEHIND = " has stopped and keeps its files, as the directory was forced to go on without versions that it"
-            + " has. Copy its data folder if you want to keep that, and start it with an empty one";
+    private static final String FORKED =
+            "of another history of the directory. Some servers have been started from old disks. See 'Two histories'"
+                    + " in docs/operations.md";
+    private static final String LEFT_BEHIND =
+            "that the directory was forced to go on without some versions. Copy its data folder if you want to"
+                    + " keep those, and start it with an empty one";
 
     private final int self;
     private final Loop loop;
@@ -53,7 +55,7 @@ public final class DirectoryCopy {
     private boolean saving;
 
     public DirectoryCopy(int self, Loop loop, Loop diskLoop, DirectoryFile file) {
-this.self = self;
+        this.self = self;
         this.loop = loop;
         this.diskLoop = diskLoop;
         this.file = file;
@@ -135,7 +137,7 @@ this.self = self;
     }
 
     /** Takes an update from another server. */
-    public void offer(Slice update) {
+    public void offer(int from, Slice update) {
         Directory known = latest;
         if (known == null) {
             Directory first = Directory.decodeUpdate(update, Shares.NONE);
@@ -145,7 +147,7 @@ this.self = self;
             return;
         }
         History other = known.historyOf(update);
-        if (other == null || !meet(other)) {
+        if (other == null || !meet(from, other)) {
             return;
         }
         boolean isAhead = known.history().relationOf(other) == History.Relation.AHEAD;
@@ -158,12 +160,12 @@ this.self = self;
         } else if (isAhead || holdsTheSameReplicas(known, decoded)) {
             replace(decoded);
         } else {
-            stop(other, LEFT_BEHIND);
+            stop(other, from, LEFT_BEHIND);
         }
     }
 
     /** Hears of another server's history, and tells whether that server's directory is wanted here. */
-    public boolean meet(History other) {
+    public boolean meet(int from, History other) {
         Directory known = latest;
         if (known == null || fork != null) {
             return false;
@@ -172,9 +174,10 @@ this.self = self;
         if (relation == History.Relation.BEATEN) {
             beaten = other;
         } else if (relation == History.Relation.RIVAL) {
-            stop(other, FORKED);
-        } else if (relation == History.Relation.FORCED && holdsReplicaOf(known.layout().group(Directory.GROUP))) {
-            stop(other, LEFT_BEHIND);
+            stop(other, from, FORKED);
+        } else if (relation == History.Relation.FORCED
+                && holdsReplicaOf(known.layout().group(Directory.GROUP))) {
+            stop(other, from, LEFT_BEHIND);
         }
         return fork == null && (relation == History.Relation.AHEAD || relation == History.Relation.FORCED);
     }
@@ -189,7 +192,7 @@ this.self = self;
             case BEHIND -> {}
             case AHEAD -> take(directory);
             case FORCED -> replace(directory);
-            case BEATEN, RIVAL -> stop(directory.history(), FORKED);
+            case BEATEN, RIVAL -> stop(directory.history(), self, FORKED);
         }
     }
 
@@ -213,9 +216,12 @@ this.self = self;
         onReplaced.forEach(Runnable::run);
     }
 
-    private void stop(History other, String why) {
+    private void stop(History other, int from, String why) {
         rival = other;
-        var problem = new Problem(Problem.Code.TRY_ELSEWHERE, "server " + self + why);
+        var problem = new Problem(
+                Problem.Code.TRY_ELSEWHERE,
+                "server %d has stopped and keeps its files, as it has heard from server %d %s"
+                        .formatted(self, from, why));
         fork = problem;
         LOG.error(problem.text());
         onFork.forEach(Runnable::run);

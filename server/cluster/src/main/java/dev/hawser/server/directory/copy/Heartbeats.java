@@ -1,20 +1,20 @@
 package dev.hawser.server.directory.copy;
 
-import java.util.TreeMap;
-import java.util.Map;
-import dev.hawser.server.directory.History;
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.History;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,8 +36,8 @@ public final class Heartbeats {
     private final Supplier<Fitness> fitness;
     private final long run;
     private final Map<Integer, Bookmark> copiesByServer = new TreeMap<>();
-private final Map<Integer, Long> toldAtMicrosByServer = new TreeMap<>();
-private long nextFetchMicros;
+    private final Map<Integer, Long> toldAtMicrosByServer = new TreeMap<>();
+    private long nextFetchMicros;
     private long nextComplaintMicros;
 
     /** The courier must take no bypass, as heartbeats are what shows that the direct way works. */
@@ -85,7 +85,8 @@ private long nextFetchMicros;
         copiesByServer.put(from, theirs);
         History rival = copy.rival();
         if (directory != null && rival != null) {
-            // Those of its own history may not be in reach of the other, and those of the other must judge for themselves.
+            // Those of its own history may not be in reach of the other, and those of the other must judge for
+            // themselves.
             tell(from, copy.agreesWith(theirs) ? rival : directory.history());
         } else if (directory != null && copy.isBeaten(theirs)) {
             complain("Server " + from + " has a history of the directory that this cluster has left, and is ignored");
@@ -105,21 +106,25 @@ private long nextFetchMicros;
     }
 
     public void onOtherHistory(int from, ToServer.OtherHistory other) {
-        if (copiesByServer.containsKey(from) && copy.meet(other.history())) {
+        if (copiesByServer.containsKey(from) && copy.meet(from, other.history())) {
             fetchFrom(from);
         }
     }
 
     private void fetchFrom(int server) {
         if (loop.nowMicros() >= nextFetchMicros) {
-            nextFetchMicros = loop.nowMicros() + paths.silence().resendMicros();
+            // Without the jitter, each turn could go to the same server, which may not hear this one.
+            nextFetchMicros = loop.nowMicros()
+                    + paths.silence().resendMicros()
+                    + loop.random().nextLong(paths.silence().heartbeatMicros());
             send(server, new ToServer.AskDirectory(copy.knownRevision()));
         }
     }
 
     private void tell(int server, History history) {
         Long toldAtMicros = toldAtMicrosByServer.get(server);
-        if (toldAtMicros == null || loop.nowMicros() - toldAtMicros >= paths.silence().resendMicros()) {
+        if (toldAtMicros == null
+                || loop.nowMicros() - toldAtMicros >= paths.silence().resendMicros()) {
             toldAtMicrosByServer.put(server, loop.nowMicros());
             send(server, heartbeat());
             send(server, new ToServer.OtherHistory(history));
@@ -129,13 +134,13 @@ private long nextFetchMicros;
     public void onAskDirectory(int from, ToServer.AskDirectory ask) {
         Directory directory = copy.latest();
         if (directory != null && copy.fork() == null) {
-send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownRevision())));
+            send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownRevision())));
         }
     }
 
-    public void onUpdate(ToServer.DirectoryUpdate update) {
+    public void onUpdate(int from, ToServer.DirectoryUpdate update) {
         nextFetchMicros = loop.nowMicros();
-        copy.offer(update.update());
+        copy.offer(from, update.update());
     }
 
     private void beat() {
@@ -169,7 +174,8 @@ send(from, new ToServer.DirectoryUpdate(directory.encodeUpdate(ask.knownRevision
                 now.fitToLead(),
                 now.takesProcesses(),
                 now.load(),
-                now.heap(), directory == null ? 0 : directory.history().bookmark().era());
+                now.heap(),
+                directory == null ? 0 : directory.history().bookmark().era());
     }
 
     private void complain(String text) {

@@ -135,12 +135,12 @@ public final class DirectoryClient {
         }
     }
 
-    public void onDecided(ToServer.Decided decided) {
+    public void onDecided(int from, ToServer.Decided decided) {
         if (!pending.containsKey(decided.request())) {
             return;
         }
         if (decided.update().length() > 0) {
-            copy.offer(decided.update());
+            copy.offer(from, decided.update());
         }
         Answer<Directory> answer = finish(decided.request());
         Problem refusal = copy.fork() != null ? copy.fork() : decided.refusal();
@@ -191,8 +191,8 @@ public final class DirectoryClient {
         Directory directory = copy.latest();
         if (directory != null) {
             // Commands are few, so all replicas get each, and nobody has to know which of them leads.
-            var request =
-                    new Request(number, directory.history().bookmark(), directory.shares().revision(), waiting.command());
+            var request = new Request(
+                    number, directory.history().bookmark(), directory.shares().revision(), waiting.command());
             for (int holder : directory.layout().group(Directory.GROUP).holders()) {
                 courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
             }

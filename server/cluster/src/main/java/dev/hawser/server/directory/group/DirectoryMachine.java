@@ -1,12 +1,11 @@
 package dev.hawser.server.directory.group;
 
-import java.util.random.RandomGenerator;
-import dev.hawser.kernel.wire.Bookmark;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
@@ -23,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A replica of group 0, and its leader. It runs on the server's control loop. */
@@ -36,7 +36,7 @@ public final class DirectoryMachine implements StateMachine {
     private final Courier courier;
     private final ClusterClock clock;
     private final DirectoryCopy copy;
-private final RandomGenerator random;
+    private final RandomGenerator random;
 
     /** What this leader has proposed, in the order in which it will be applied. */
     private final Deque<Proposal> proposals = new ArrayDeque<>();
@@ -44,10 +44,10 @@ private final RandomGenerator random;
     private @Nullable Replica replica;
     private @Nullable DirectoryState state;
     private boolean leading;
-private int forces;
+    private int forces;
 
     public DirectoryMachine(Courier courier, ClusterClock clock, DirectoryCopy copy, RandomGenerator random) {
-this.random = random;
+        this.random = random;
         this.courier = courier;
         this.clock = clock;
         this.copy = copy;
@@ -175,8 +175,9 @@ this.random = random;
 
     private void answer(Proposal proposal, @Nullable Problem refusal, Directory directory) {
         Request request = proposal.request();
-        Slice update =
-                request.copy().index() >= directory.version() ? NO_UPDATE : directory.encodeUpdate(request.knownRevision());
+        Slice update = request.copy().index() >= directory.version()
+                ? NO_UPDATE
+                : directory.encodeUpdate(request.knownRevision());
         courier.send(Mailbox.ofServer(proposal.server()), new ToServer.Decided(request.number(), refusal, update));
     }
 }

@@ -1,8 +1,8 @@
 package dev.hawser.server.directory.group;
 
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.directory.Command;
 
@@ -15,7 +15,7 @@ record Request(long number, Bookmark copy, long knownRevision, Command command) 
     @Override
     public void write(ByteWriter out) {
         copy.write(out.writeLong(number));
-command.write(out.writeVarint(knownRevision));
+        command.write(out.writeVarint(knownRevision));
     }
 
     static Request read(ByteReader in) {

@@ -124,7 +124,10 @@ public final class ShareFinder {
     /** Answers with this server's copy if that has all the shares, and otherwise with a fresh directory. */
     private void withDirectoryFor(Search search, Answer<Directory> answer) {
         Directory known = copy.latest();
-        if (known != null && missing(search).isEmpty() && known.provenance().phase() == Provenance.Phase.SERVING && copy.fork() == null) {
+        if (known != null
+                && missing(search).isEmpty()
+                && known.provenance().phase() == Provenance.Phase.SERVING
+                && copy.fork() == null) {
             answer.accept(known);
         } else {
             client.refresh(answer);

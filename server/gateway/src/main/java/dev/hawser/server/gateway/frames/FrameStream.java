@@ -1,7 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
@@ -97,7 +97,7 @@ public final class FrameStream {
      * @param directory the version in which the shares were found, or a later one
      */
     public void join(int request, List<OpenShare> shares, List<Long> views, Bookmark directory) {
-bookmarks.tellDirectory(directory);
+        bookmarks.tellDirectory(directory);
         joins.add(request, shares, views);
     }
 

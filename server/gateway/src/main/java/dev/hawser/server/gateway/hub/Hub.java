@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,6 +175,12 @@ public final class Hub {
     /** Tells whether any group has answered lately. If one has, this server's cluster clock has been set too. */
     public boolean isInTouch() {
         return inTouch;
+    }
+
+    /** Tells whether every group has answered a round. This server's cluster clock has then passed all times that have been logged. */
+    public boolean hasHeardAllGroups() {
+        return IntStream.rangeClosed(1, catalog.groupCount())
+                .allMatch(group -> progress(group).latestAfter(0) != GroupProgress.UNKNOWN);
     }
 
     /** Returns about how much of the heap the copies of shares take. */

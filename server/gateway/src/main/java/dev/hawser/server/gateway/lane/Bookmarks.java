@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one session from joining what its process has seen of a group to another history of that group.
@@ -31,8 +32,8 @@ public final class Bookmarks {
     private final Map<Integer, Track> tracks = new TreeMap<>();
     private long toldVersion;
 
-    private static final class Track {
-        final GroupProgress progress;
+    private final class Track {
+        final int group;
         Bookmark pending;
         long toldIndex;
         boolean wasJudged;
@@ -40,14 +41,24 @@ public final class Bookmarks {
         /** Whether a frame has been able to hold something of the group. A share may have left it since. */
         boolean isUsed;
 
-        Track(GroupProgress progress) {
-            this.progress = progress;
-            pending = Bookmark.none(progress.group());
+        private @Nullable GroupProgress progress;
+
+        Track(int group) {
+            this.group = group;
+            pending = Bookmark.none(group);
+        }
+
+        /** A process may name any group, and the hub must not come to believe in one that does not exist. */
+        Bookmark fed() {
+            if (progress == null && routes.hub().knowsGroup(group)) {
+                progress = routes.hub().progress(group);
+            }
+            return progress == null ? Bookmark.none(group) : progress.fed();
         }
 
         boolean isPending(Bookmark fed) {
             if (!pending.isNone() && fed.covers(pending)) {
-                pending = Bookmark.none(progress.group());
+                pending = Bookmark.none(group);
             }
             return !pending.isNone();
         }
@@ -78,7 +89,7 @@ public final class Bookmarks {
     /** Asks the leaders about the pending bookmarks. Once will do for a group that the session does not use. */
     public void askLeaders() {
         for (Track track : tracks.values()) {
-            Bookmark fed = track.progress.fed();
+            Bookmark fed = track.fed();
             if (track.isPending(fed) && (track.isUsed || !track.wasJudged)) {
                 routes.send(fed.group(), new ToGroup.Judge(routes.lane(), session, track.pending, fed));
             }
@@ -94,8 +105,8 @@ public final class Bookmarks {
         track.wasJudged = true;
         if (judged.held()
                 && judged.fed().index() >= judged.asked().index()
-                && track.progress.fed().covers(judged.fed())) {
-            track.pending = Bookmark.none(track.progress.group());
+                && track.fed().covers(judged.fed())) {
+            track.pending = Bookmark.none(track.group);
         }
         return judged.held();
     }
@@ -103,7 +114,7 @@ public final class Bookmarks {
     /** Returns what an attempt of the process may rest on in the group. */
     public List<Bookmark> behindAttemptsIn(int group) {
         Track track = track(group);
-        Bookmark fed = track.progress.fed();
+        Bookmark fed = track.fed();
         return track.isPending(fed) ? List.of(fed, track.pending) : List.of(fed);
     }
 
@@ -123,7 +134,7 @@ public final class Bookmarks {
     public void tell() {
         List<Bookmark> news = new ArrayList<>();
         for (Track track : tracks.values()) {
-            Bookmark fed = track.progress.fed();
+            Bookmark fed = track.fed();
             if (track.isUsed && !fed.isNone() && fed.index() > track.toldIndex && !track.isPending(fed)) {
                 track.toldIndex = fed.index();
                 news.add(fed);
@@ -143,9 +154,6 @@ public final class Bookmarks {
     }
 
     private Track track(int group) {
-        Track known = tracks.get(group);
-        return known != null
-                ? known
-                : tracks.computeIfAbsent(group, unused -> new Track(routes.hub().progress(group)));
+        return tracks.computeIfAbsent(group, Track::new);
     }
 }

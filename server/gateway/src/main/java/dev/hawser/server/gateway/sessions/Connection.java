@@ -1,11 +1,10 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.server.directory.Directory;
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -15,6 +14,7 @@ import dev.hawser.kernel.wire.ToProcess.Goodbye;
 import dev.hawser.kernel.wire.ToProcess.Welcome;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -139,7 +139,7 @@ final class Connection implements Link.Listener {
         }
         if (services.routes().isImpossible(hello.view())
                 && !hello.bookmarks().isEmpty()
-                && services.routes().hub().isInTouch()) {
+                && services.routes().hub().hasHeardAllGroups()) {
             return Bookmarks.LOST;
         }
         if (services.routes().isImpossible(hello.view()) || hello.shares().size() > Requests.MAX_SHARES) {
@@ -151,7 +151,8 @@ final class Connection implements Link.Listener {
     /** An operator must be able to ask for the status, which says what is wrong. */
     private boolean admitsOperator(Hello hello, Problem closedBecause) {
         return closedBecause.equals(Reception.CUT_OFF)
-                || (closedBecause.equals(services.catalog().fork()) && hello.shares().isEmpty());
+                || (closedBecause.equals(services.catalog().fork())
+                        && hello.shares().isEmpty());
     }
 
     /** Goes on unless the process has its ids for shares from another history of the directory. */
@@ -175,14 +176,16 @@ final class Connection implements Link.Listener {
     private void findShares(Hello hello, Identity identity) {
         firstIdentity = identity;
         if (hello.shares().isEmpty()) {
-ifIdsAgree(hello, () -> welcome(hello, identity, List.of()));
+            ifIdsAgree(hello, () -> welcome(hello, identity, List.of()));
         } else {
             // The search may bring a newer directory, so the bookmark is judged after it.
-Answer<List<ShareEntry>> found = Answer.of(shares -> {
-if (!closed) {
-ifIdsAgree(hello, () -> welcome(hello, identity, shares));
-}
-}, problem -> ifIdsAgree(hello, () -> dismiss(problem)));
+            Answer<List<ShareEntry>> found = Answer.of(
+                    shares -> {
+                        if (!closed) {
+                            ifIdsAgree(hello, () -> welcome(hello, identity, shares));
+                        }
+                    },
+                    problem -> ifIdsAgree(hello, () -> dismiss(problem)));
             services.catalog().findByIds(hello.shares(), services.routes().loop(), found);
         }
     }

@@ -44,10 +44,10 @@ public final class Reception {
             return DRAINING;
         }
         Problem fork = catalog.fork();
-if (fork != null) {
-return fork;
-}
-if (pauses.get() > 0) {
+        if (fork != null) {
+            return fork;
+        }
+        if (pauses.get() > 0) {
             return STARTING_AFRESH;
         }
         if (catalog.cluster() == 0) {

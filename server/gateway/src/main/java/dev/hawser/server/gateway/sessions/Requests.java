@@ -187,7 +187,11 @@ final class Requests {
         } else if (frames.heldCountWith(shares) > maxOpenShares) {
             fail(request, new Problem(Code.INVALID, "a session may have at most " + maxOpenShares + " shares open"));
         } else {
-            frames.join(request, services.hold(shares, caller.identity()), views, services.catalog().bookmark());
+            frames.join(
+                    request,
+                    services.hold(shares, caller.identity()),
+                    views,
+                    services.catalog().bookmark());
         }
     }
 
