@@ -325,11 +325,9 @@ export class Call<T> {
   async #onDenied(draft: Draft, lost: Delivery, denial: Denial): Step<T> {
     const share = draft.nameOf(denial.share);
     switch (denial.reason) {
-      case 'guardFailed': {
-        const guards = lost.attempt.parts.find((part) => part.share === denial.share)?.guards ?? [];
-        const isBound = guards.some((guard) => guard.kind === 'between' && guard.key === denial.key);
-        return this.#aborted(isBound ? 'outOfBounds' : 'guardFailed', share, denial.key);
-      }
+      case 'guardFailed':
+      case 'outOfBounds':
+        return this.#aborted(denial.reason, share, denial.key);
       case 'shareDeleted':
         throw await this.#awaitNotice(draft, lost.attempt.parts, denial.share);
       case 'fenced':

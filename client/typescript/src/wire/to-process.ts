@@ -31,6 +31,7 @@ const DENIALS = [
   'clusterFull',
   'moved',
   'shareDeleted',
+  'outOfBounds',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
 const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;

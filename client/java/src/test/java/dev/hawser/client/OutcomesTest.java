@@ -344,7 +344,7 @@ class OutcomesTest extends ClientStory {
     @Test
     void aFailedGuardAbortsWithoutARerun() {
         var call = client.runAsync(tx -> Raw.writer(tx, "yard").guard(new Guard.Between(Key.of("slot"), 1, 2)));
-        deny(submitted(), Denial.Reason.GUARD_FAILED, 7);
+        deny(submitted(), Denial.Reason.OUT_OF_BOUNDS, 7);
 
         assertThatThrownBy(() -> done(call).orThrow()).hasMessageContaining("attempt 1: OUT_OF_BOUNDS");
     }

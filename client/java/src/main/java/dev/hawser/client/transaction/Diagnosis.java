@@ -181,11 +181,8 @@ final class Diagnosis {
     Ending denied(Denial.Reason reason, Submission attempt, @Nullable ShareKey target) {
         contested = target;
         return switch (reason) {
-            case GUARD_FAILED ->
-                aborted(
-                        target != null && attempt.bounds(target)
-                                ? AbortReason.OUT_OF_BOUNDS
-                                : AbortReason.GUARD_FAILED);
+            case GUARD_FAILED -> aborted(AbortReason.GUARD_FAILED);
+            case OUT_OF_BOUNDS -> aborted(AbortReason.OUT_OF_BOUNDS);
             // A vote that is repeated from the ledger names no share.
             case SHARE_DELETED ->
                 Ending.threw(new ShareDeletedException(

@@ -127,13 +127,6 @@ final class Submission {
         return null;
     }
 
-    boolean bounds(ShareKey target) {
-        return attempt.parts().stream()
-                .filter(part -> part.share() == target.share.id())
-                .flatMap(part -> part.guards().stream())
-                .anyMatch(guard -> guard instanceof Guard.Between && guard.key().equals(target.key));
-    }
-
     private void noteKeys(Draft.Touch touch, Part part) {
         for (Write write : part.writes()) {
             if (write instanceof Change || write instanceof Write.PatchIfPresent) {

@@ -38,7 +38,9 @@ public record Denial(Reason reason, int share, Key key) {
         /** One of its shares is not in the group that it named, or has yet to arrive there. */
         MOVED(true),
         /** It uses a share that has been deleted. */
-        SHARE_DELETED(false);
+        SHARE_DELETED(false),
+        /** A counter lies outside the bounds that it sets. */
+        OUT_OF_BOUNDS(false);
 
         private final boolean worthRetrying;
 
@@ -48,6 +50,14 @@ public record Denial(Reason reason, int share, Key key) {
 
         public boolean isWorthRetrying() {
             return worthRetrying;
+        }
+
+        /** Tells whether it judges what the body made of its reads, and so is true only if those were current. */
+        public boolean restsOnReads() {
+            return switch (this) {
+                case GUARD_FAILED, OUT_OF_BOUNDS, OBJECT_TOO_LARGE, TOO_MUCH_WORK, CLUSTER_FULL -> true;
+                default -> false;
+            };
         }
     }
 

@@ -40,6 +40,14 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /** Asks whether the reads of an attempt are still current, now that the denier has said no to it. It has only its reads. */
+    record Recheck(int lane, int denier, Attempt attempt) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(60).writeVarint(lane).writeVarint(denier));
+        }
+    }
+
     /** Another participant's vote. If it is asking, it wants this group's vote in return. */
     record Ballot(AttemptId attempt, int group, Vote vote, boolean asking) implements ToGroup {
         @Override
@@ -364,6 +372,7 @@ public sealed interface ToGroup extends Message {
             case 41 -> new Judge(in.readInt(), in.readVarint(), Bookmark.read(in), Bookmark.read(in));
             case 50 -> new AskHolding(in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 51 -> new Holding(in.readInt(), in.readInt(), in.readInt(), in.readBoolean(), in.readInt());
+            case 60 -> new Recheck(in.readInt(), in.readInt(), Attempt.read(in));
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

@@ -19,6 +19,15 @@ public sealed interface ToLane extends Message {
         }
     }
 
+    /** Answers the {@code Recheck} with the same denier. Its yes says only that the reads are current. */
+    record Rechecked(AttemptId attempt, int denier, int group, Vote vote) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(50));
+            vote.write(out.writeVarint(denier).writeVarint(group));
+        }
+    }
+
     /** Answers the {@code Fence} with the same id and adopter. The time is that of the commit, or 0. */
     record Fenced(TxId id, int group, Finding finding, long time, long adopter) implements ToLane {
         public Fenced(TxId id, int group, Finding finding, long time) {
@@ -115,6 +124,7 @@ public sealed interface ToLane extends Message {
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
             case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());
+            case 50 -> new Rechecked(AttemptId.read(in), in.readInt(), in.readInt(), Vote.read(in));
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway;
 
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ToLane;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -151,6 +154,44 @@ class CommitsTest {
         scene.first.vote(scene.submit(process, yard, berth), no(Reason.GUARD_FAILED));
         scene.runMillis(300);
         assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.GUARD_FAILED);
+    }
+
+    @Test
+    void aFailedGuardIsNotBelievedWhileTheGroupOfSomeReadIsSilent() {
+        scene.first.vote(submitReading(yard, berth), no(Reason.GUARD_FAILED));
+        scene.runMillis(2_000);
+        assertThat(process.take(Denied.class)).isEmpty();
+        scene.runMillis(400);
+        assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.ABANDONED);
+    }
+
+    @Test
+    void ofTwoNoesThatRestOnReadsTheFirstStandsOnceTheOthersReadsHaveBeenRechecked() {
+        Attempt attempt = submitReading(yard, berth);
+        scene.first.vote(attempt, no(Reason.OUT_OF_BOUNDS));
+        scene.second.vote(attempt, no(Reason.CLUSTER_FULL));
+        assertThat(process.take(Denied.class)).isEmpty();
+        assertThat(scene.first.take(ToGroup.Recheck.class)).isEmpty();
+
+        scene.second.tell(new ToLane.Rechecked(AttemptId.of(attempt), 1, 2, new Vote.Yes(Scene.START)));
+        assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.OUT_OF_BOUNDS);
+    }
+
+    @Test
+    void tooMuchWorkIsFoundBeforeTheReadsAreSoEvenOneGroupRechecksThem() {
+        Attempt attempt = submitReading(yard);
+        scene.first.vote(attempt, no(Reason.TOO_MUCH_WORK));
+        scene.first.tell(new ToLane.Rechecked(AttemptId.of(attempt), 1, 1, no(Reason.CONFLICT)));
+        assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.CONFLICT);
+    }
+
+    private Attempt submitReading(ShareEntry... shares) {
+        List<Part> parts = Arrays.stream(shares)
+                .map(share -> new Part(share.id(), List.of(Key.of("k")), List.of(), List.of(Scene.set("k", 1))))
+                .toList();
+        var attempt = new Attempt(scene.newId(0), 1, 0, Scene.START, 0, parts);
+        process.say(new ToGateway.Submit(attempt));
+        return attempt;
     }
 
     @Test

@@ -54,8 +54,12 @@ public final class Model {
         }
     }
 
-    /** An attempt may be aborted for a guard or a bound only if that fails in some state that it could have met. */
-    public void rejected(Attempt attempt) {
+    /**
+     * An attempt may be aborted for a guard or a bound only if that fails in some state that it could have met. That
+     * answer rests on its reads, so they must be as fresh as those of a commit that only reads.
+     */
+    public void rejected(Attempt attempt, long beganNanos) {
+        checks.add(() -> checkFresh(new Committed(attempt, attempt.snapshotTime(), beganNanos, Long.MAX_VALUE)));
         checks.add(() -> Violation.require(
                 attempt.subjects().stream()
                         .anyMatch(subject -> unknowableAfter.containsKey(subject)

@@ -37,6 +37,7 @@ public final class Job {
     private Fate fate = Fate.UNKNOWN;
     private long time;
     private long firstRunNanos = Long.MAX_VALUE;
+    private long lastRunNanos;
     private long decidedNanos = Long.MAX_VALUE;
 
     Job(Audit audit, SimulatedClient client, Plan plan) {
@@ -142,6 +143,7 @@ public final class Job {
                     client.name(), audit.nowNanos(), id.toString(), attempt.snapshotTime(), reads, appends));
             audit.model().attempted(attempt);
             lastAttempt = attempt;
+            lastRunNanos = audit.nowNanos();
             firstRunNanos = Math.min(firstRunNanos, audit.nowNanos());
         }
     }
@@ -167,7 +169,7 @@ public final class Job {
         }
         if (heard instanceof Outcome.Aborted<?> aborted
                 && (aborted.reason() == AbortReason.GUARD_FAILED || aborted.reason() == AbortReason.OUT_OF_BOUNDS)) {
-            audit.model().rejected(Objects.requireNonNull(lastAttempt));
+            audit.model().rejected(Objects.requireNonNull(lastAttempt), lastRunNanos);
         }
         ended.complete(this);
     }

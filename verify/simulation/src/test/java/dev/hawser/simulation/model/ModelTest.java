@@ -66,7 +66,7 @@ class ModelTest {
 
     @Test
     void findsAnAbortForAGuardThatNeverFailed() {
-        model.rejected(increment(0, 1));
+        model.rejected(increment(0, 1), 0);
 
         assertThatThrownBy(model::check).hasMessageContaining("never failed");
     }

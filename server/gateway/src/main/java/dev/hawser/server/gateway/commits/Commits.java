@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
@@ -114,6 +115,7 @@ public final class Commits {
         List<Request> requests = requests(caller, split, rank, bytes);
         var flight = new InFlight(
                 attempt, rank, heldBytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));
+        flight.withdrawn = split.isWithdrawn();
         flight.takenAtMicros = routes.loop().nowMicros();
         inFlight.put(id, flight);
         routes.trace().enter(id.id(), Trace.Stage.GATEWAY_VOTES);
@@ -172,7 +174,7 @@ public final class Commits {
 
     public void take(Voted voted) {
         InFlight flight = inFlight.get(voted.attempt());
-        Request request = flight == null ? null : flight.awaiting(voted.group());
+        Request request = flight == null || flight.rechecking ? null : flight.awaiting(voted.group());
         if (flight == null || request == null) {
             return;
         }
@@ -189,17 +191,47 @@ public final class Commits {
         }
         flight.tally.add(voted.group(), voted.vote());
         if (voted.vote() instanceof Vote.No no) {
-            flight.noteDenial(no.denial());
+            flight.noteDenial(voted.group(), no.denial());
         }
         OptionalLong time = flight.tally.commitTime(flight.groups);
         if (time.isPresent()) {
             commit(flight, time.getAsLong());
         } else if (flight.tally.isDenied() && !flight.mayGetBetterReason()) {
-            deny(flight);
+            denyOrRecheck(flight);
         } else if (flight.tally.isDenied()) {
             flight.denyAtMicros =
                     Math.min(flight.denyAtMicros, nowMicros + routes.silence().repeatMicros());
         }
+    }
+
+    public void take(ToLane.Rechecked rechecked) {
+        InFlight flight = inFlight.get(rechecked.attempt());
+        if (flight == null || !flight.rechecking || flight.denier != rechecked.denier()) {
+            return;
+        }
+        Request request = flight.awaiting(rechecked.group());
+        if (request != null) {
+            request.voted(routes.loop().nowMicros());
+            if (rechecked.vote() instanceof Vote.No no) {
+                deny(flight, no.denial());
+            } else if (flight.requests.stream().noneMatch(other -> other.awaited)) {
+                deny(flight, Objects.requireNonNull(flight.denial));
+            }
+        }
+    }
+
+    private void denyOrRecheck(InFlight flight) {
+        List<Request> rechecks = flight.rechecks(routes.lane());
+        if (rechecks.isEmpty()) {
+            deny(flight, Objects.requireNonNull(flight.denial));
+            return;
+        }
+        long nowMicros = routes.loop().nowMicros();
+        flight.requests.forEach(Request::abandon);
+        flight.requests = rechecks;
+        flight.rechecking = true;
+        flight.denyAtMicros = nowMicros + routes.silence().unreachableMicros();
+        rechecks.forEach(request -> request.ask(routes, nowMicros));
     }
 
     private void commit(InFlight flight, long time) {
@@ -215,10 +247,9 @@ public final class Commits {
         }
     }
 
-    private void deny(InFlight flight) {
+    private void deny(InFlight flight, Denial denial) {
         forget(flight);
         counts.denied++;
-        Denial denial = Objects.requireNonNull(flight.denial);
         flight.from.caller().send(new Denied(flight.id.id(), flight.id.number(), flight.rank, denial));
     }
 
@@ -267,9 +298,11 @@ public final class Commits {
                 forget(flight);
             } else if (!flight.sent) {
                 sendOrRefuse(flight);
+            } else if (nowMicros >= flight.denyAtMicros && flight.rechecking) {
+                deny(flight, Denial.of(Denial.Reason.ABANDONED));
             } else if (nowMicros >= flight.denyAtMicros) {
-                deny(flight);
-            } else if (flight.awaitsAnyOf(routes::isUnreachable)) {
+                denyOrRecheck(flight);
+            } else if (flight.denial == null && flight.awaitsAnyOf(routes::isUnreachable)) {
                 // Its room is needed for the other groups. The process sends it again for as long as it wants the
                 // verdict.
                 forget(flight);

@@ -1,5 +1,9 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.kernel.commit.Part;
+import java.util.ArrayList;
+import java.util.Objects;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Bookmark;
@@ -18,6 +22,8 @@ final class InFlight {
     /** A large attempt is given the time that it would take at this many bytes in a microsecond. */
     private static final int SLOWEST_BYTES_PER_MICRO = 8;
 
+    private static final int RECHECK_BYTES = 256;
+
     final AttemptId id;
     final boolean writes;
     final long rank;
@@ -25,12 +31,17 @@ final class InFlight {
     final Committer from;
     final Tally tally = new Tally();
     final List<Integer> groups;
-    final List<Request> requests;
+
+    /** What the groups are asked: for their votes, or later to recheck its reads. */
+    List<Request> requests;
 
     /** What to do about the attempt's turn once there is a verdict. */
     final Runnable afterVerdict;
 
     long takenAtMicros;
+
+    /** Whether the groups are only asked for the votes that another copy may have got. */
+    boolean withdrawn;
 
     /** Whether any group has been sent it. Until then it can still be refused. */
     boolean sent;
@@ -41,6 +52,11 @@ final class InFlight {
     /** The most telling no so far. Any no is final; only the reason that is given may still change. */
     @Nullable
     Denial denial;
+
+    /** The group that gave that no. */
+    int denier;
+
+    boolean rechecking;
 
     InFlight(Attempt attempt, long rank, int bytes, Committer from, List<Request> requests, Runnable afterVerdict) {
         this.id = AttemptId.of(attempt);
@@ -68,9 +84,12 @@ final class InFlight {
         return requests.stream().anyMatch(request -> request.awaited && someGroups.test(request.group));
     }
 
-    void noteDenial(Denial another) {
+    void noteDenial(int group, Denial given) {
+        // A withdrawal has no reads to recheck, and its body must run again in any case.
+        Denial another = withdrawn && given.reason().restsOnReads() ? Denial.of(Denial.Reason.MOVED) : given;
         if (denial == null || weight(another.reason()) > weight(denial.reason())) {
             denial = another;
+            denier = group;
         }
     }
 
@@ -82,15 +101,33 @@ final class InFlight {
     }
 
     /**
-     * A guard may have failed only because the body went by a stale read in another group, and then it should run
-     * again. And a group that gave up says nothing of what the trouble was.
+     * Returns what must be asked before the denial is believed, which may be nothing.
+     *
+     * <p>A no that rests on reads is true if they were all current at the moment when it was given. The denier has found its own so,
+     * unless it would not even look. Another group's yes shows the same, as its marks then stay until the first no. But where a
+     * second group has said no, or may have, only a check that begins after the denier's no can tell.
      */
+    List<Request> rechecks(int lane) {
+        Denial.Reason reason = Objects.requireNonNull(denial).reason();
+        boolean othersAgree = groups.stream().allMatch(group -> group == denier || tally.hasYesFrom(group));
+        List<Request> rechecks = new ArrayList<>();
+        for (Request request : requests) {
+            boolean known = request.group == denier ? reason != Denial.Reason.TOO_MUCH_WORK : othersAgree;
+            Attempt reads = reason.restsOnReads() && !known ? request.reads() : null;
+            if (reads != null) {
+                var recheck = Encoded.of(new ToGroup.Recheck(lane, denier, reads), RECHECK_BYTES);
+                rechecks.add(new Request(request.group, request.load, recheck));
+            }
+        }
+        return rechecks;
+    }
+
+    /** A group that gave up says nothing of what the trouble was, and a stale read undoes a no that rests on reads. */
     private static int weight(Denial.Reason reason) {
-        return switch (reason) {
-            case ABANDONED -> 0;
-            case GUARD_FAILED, OBJECT_TOO_LARGE, TOO_MUCH_WORK, CLUSTER_FULL -> 1;
-            default -> 2;
-        };
+        if (reason == Denial.Reason.ABANDONED) {
+            return 0;
+        }
+        return reason.restsOnReads() ? 1 : 2;
     }
 
     /** What one group is asked. */
@@ -110,6 +147,19 @@ final class InFlight {
             this.load = load;
             this.bookmarks = bookmarks;
             this.message = message;
+        }
+
+        /** Returns the attempt with nothing but its reads in this group, or null if it has none. */
+        private @Nullable Attempt reads() {
+            ToGroup asked = ToGroup.read(message.bytes().reader());
+            Attempt whole = asked instanceof ToGroup.Check check ? check.attempt() : ((ToGroup.Validate) asked).attempt();
+            List<Part> parts = whole.parts().stream()
+                    .filter(part -> !part.reads().isEmpty())
+                    .map(part -> new Part(part.share(), part.reads(), List.of(), List.of()))
+                    .toList();
+            return parts.isEmpty()
+                    ? null
+                    : new Attempt(whole.id(), whole.number(), whole.rank(), whole.snapshot(), 0, parts);
         }
 
         /** Sends it to a leader that has not had it. */

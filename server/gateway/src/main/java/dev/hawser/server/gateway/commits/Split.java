@@ -87,10 +87,14 @@ final class Split {
         return misplaced;
     }
 
+    boolean isWithdrawn() {
+        return !misplaced.isEmpty() && !whole.writesNothing();
+    }
+
     /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
     List<Encoded> messages(int lane, long rank, int bytes) {
         boolean readOnly = whole.writesNothing();
-        if (!misplaced.isEmpty() && !readOnly) {
+        if (isWithdrawn()) {
             var withdraw = new ToGroup.Withdraw(lane, AttemptId.of(whole));
             return Collections.nCopies(groups.size(), Encoded.of(withdraw, ENVELOPE_BYTES));
         }

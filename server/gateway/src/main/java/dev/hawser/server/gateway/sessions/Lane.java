@@ -168,6 +168,8 @@ public final class Lane {
     private void take(int server, ToLane message) {
         if (message instanceof ToLane.Voted voted) {
             services.commits().take(voted);
+        } else if (message instanceof ToLane.Rechecked rechecked) {
+            services.commits().take(rechecked);
         } else if (message instanceof ToLane.TurnReady ready) {
             services.turns().take(ready);
         } else if (message instanceof ToLane.HotKey hot) {

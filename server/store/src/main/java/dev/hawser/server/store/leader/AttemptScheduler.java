@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import java.util.function.Consumer;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
@@ -124,7 +125,20 @@ final class AttemptScheduler {
 
     void onCheck(Mailbox lane, Attempt attempt) {
         int turnRequest = turns.requestOf(attempt.id());
-        var check = new Check(lane, AttemptId.of(attempt));
+        var id = AttemptId.of(attempt);
+        check(new Check(lane, id, 0), attempt, vote -> {
+            context.courier().send(lane, new ToLane.Voted(id, context.group(), vote));
+            turns.leave(attempt.id(), turnRequest);
+        });
+    }
+
+    void onRecheck(Mailbox lane, int denier, Attempt reads) {
+        var id = AttemptId.of(reads);
+        check(new Check(lane, id, denier), reads,
+                vote -> context.courier().send(lane, new ToLane.Rechecked(id, denier, context.group(), vote)));
+    }
+
+    private void check(Check check, Attempt attempt, Consumer<Vote> answer) {
         if (unchecked.containsKey(check) || !tryHold(attempt)) {
             return;
         }
@@ -133,9 +147,7 @@ final class AttemptScheduler {
         batcher.log(null, Haste.NEXT, unused -> {
             unchecked.remove(check);
             release(attempt);
-            Vote vote = voter.onReadOnly(attempt, indexAtArrival);
-            context.courier().send(lane, new ToLane.Voted(AttemptId.of(attempt), context.group(), vote));
-            turns.leave(attempt.id(), turnRequest);
+            answer.accept(voter.onReadOnly(attempt, indexAtArrival));
         });
     }
 
@@ -281,8 +293,8 @@ final class AttemptScheduler {
         }
     }
 
-    /** An attempt that writes nothing, as one lane has asked about it. */
-    private record Check(Mailbox lane, AttemptId id) {}
+    /** An attempt that writes nothing, as one lane has asked about it. Only a recheck has a denier. */
+    private record Check(Mailbox lane, AttemptId id, int denier) {}
 
     private static final class Request {
         final AttemptId id;

@@ -161,6 +161,8 @@ public final class Leader {
         } else if (message instanceof ToGroup.Check check) {
             meter.count(check.attempt());
             scheduler.onCheck(lane(server, check.lane()), check.attempt());
+        } else if (message instanceof ToGroup.Recheck recheck) {
+            scheduler.onRecheck(lane(server, recheck.lane()), recheck.denier(), recheck.attempt());
         } else if (message instanceof ToGroup.Fence fence) {
             fence(lane(server, fence.lane()), fence.id(), fence.adopter());
         } else if (message instanceof ToGroup.Follow follow) {

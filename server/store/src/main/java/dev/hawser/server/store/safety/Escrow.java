@@ -50,7 +50,7 @@ final class Escrow {
     @Nullable
     Obstacle checkOwn(Guard.Between bounds) {
         if (highest < bounds.min() || lowest > bounds.max() || bounds.min() > bounds.max()) {
-            return Obstacle.lasting(Denial.Reason.GUARD_FAILED, share, key);
+            return Obstacle.lasting(Denial.Reason.OUT_OF_BOUNDS, share, key);
         }
         return bounds.min() <= lowest && highest <= bounds.max() ? null : Obstacle.passing(share, key);
     }

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
@@ -112,9 +113,11 @@ public final class Validator {
         if (!marks.mayMeet(attempt)) {
             return null;
         }
+        // The reads of a denied attempt may be rechecked while it is still prepared here.
+        var own = AttemptId.of(attempt);
         for (Claim claim : Claim.of(attempt)) {
             ClaimTable.Held<Prepared> mark =
-                    marks.find(claim, held -> held.claim().mode().conflictsWith(claim.mode()));
+                    marks.find(claim, held -> held.claim().mode().conflictsWith(claim.mode()) && !held.holder().id().equals(own));
             if (mark == null) {
                 continue;
             }

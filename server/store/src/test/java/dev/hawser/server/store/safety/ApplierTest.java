@@ -173,7 +173,7 @@ class ApplierTest {
 
     @Test
     void aBoundThatCannotHoldIsAFinalNo() {
-        assertDenied(group.commit(takeOne()), Denial.Reason.GUARD_FAILED);
+        assertDenied(group.commit(takeOne()), Denial.Reason.OUT_OF_BOUNDS);
     }
 
     @Test

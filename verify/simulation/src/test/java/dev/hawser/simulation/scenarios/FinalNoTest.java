@@ -1,0 +1,120 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.AbortReason;
+import dev.hawser.Outcome;
+import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
+import dev.hawser.Update;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A register in one group always names the slot, in another, that holds a box. So no update of that slot can truly fail. */
+class FinalNoTest {
+    private static final String OFFICE = "share0";
+    private static final String YARD = "share1";
+
+    private final Scenario story = new Scenario(3, 3, 3);
+    private final SimulatedClient mover = story.connect();
+    private final SimulatedClient weigher = story.connect();
+
+    record Box(int weightKg) {}
+
+    FinalNoTest() {
+        moveBox("A-0", "A-1");
+        story.passMillis(500);
+    }
+
+    @Test
+    void aGuardThatFailsForAStaleReadRunsAgainIfThatReadsGroupVotesLast() {
+        var weighing = startBeforeAMove(tx -> {
+            weigh(tx);
+            noteInOffice(tx);
+        });
+
+        assertThat(story.await(weighing)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aGuardThatFailsForAStaleReadRunsAgainIfThatReadsGroupIsSilent() {
+        var weighing = startBeforeAMove(this::weigh);
+        int office = story.stage.groupOf(OFFICE);
+        Runnable mend = Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToGroup.Validate && to.number() == office);
+        story.passMillis(1_000);
+        mend.run();
+
+        assertThat(story.await(weighing)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aGuardThatTrulyFailsAbortsAtTheFirstRunThoughTheGroupsOfItsReadsHaveGivenUp() {
+        var outcome = story.await(weigher.hawser().runAsync(tx -> {
+            register(weigher).put(tx, "box", register(weigher).require(tx, "box"));
+            weigher.share("share2").map("seals", String.class).put(tx, "box", register(weigher).require(tx, "box"));
+            yard(weigher).update(tx, "nowhere", Update.set("weightKg", 1));
+            noteInOffice(tx);
+        }));
+
+        assertAbortedAtOnce(outcome, AbortReason.GUARD_FAILED);
+    }
+
+    @Test
+    void aBoundIsStillABoundWhenItsNoIsRepeated() {
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
+        var adding = weigher.hawser()
+                .runAsync(tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6));
+        story.passMillis(100);
+        mend.run();
+
+        assertAbortedAtOnce(story.await(adding), AbortReason.OUT_OF_BOUNDS);
+    }
+
+    private static void assertAbortedAtOnce(Outcome<?> outcome, AbortReason reason) {
+        assertThat(outcome).isInstanceOfSatisfying(Outcome.Aborted.class, aborted -> {
+            assertThat(aborted.reason()).isEqualTo(reason);
+            assertThat(aborted.attempts()).isEqualTo(1);
+        });
+    }
+
+    /** The attempt is lost on its way to the groups, and the box has moved by the time that it is repeated. */
+    private CompletableFuture<? extends Outcome<?>> startBeforeAMove(Consumer<Transaction> body) {
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        var call = weigher.hawser().runAsync(body::accept);
+        story.passMillis(20);
+        mend.run();
+        moveBox("A-1", "A-2");
+        return call;
+    }
+
+    private void moveBox(String from, String to) {
+        var moved = story.await(mover.hawser().runAsync(tx -> {
+                    yard(mover).delete(tx, from);
+                    yard(mover).put(tx, to, new Box(0));
+                    register(mover).put(tx, "box", to);
+                }));
+        assertThat(moved).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private void weigh(Transaction tx) {
+        yard(weigher).update(tx, register(weigher).require(tx, "box"), Update.set("weightKg", 21_000));
+    }
+
+    private void noteInOffice(Transaction tx) {
+        weigher.share(OFFICE).queue("log", String.class).append(tx, "weighed");
+    }
+
+    private static SharedMap<String, String> register(SimulatedClient client) {
+        return client.share(OFFICE).map("where", String.class);
+    }
+
+    private static SharedMap<String, Box> yard(SimulatedClient client) {
+        return client.share(YARD).map("slots", Box.class);
+    }
+}
