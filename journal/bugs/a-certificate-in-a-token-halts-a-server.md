@@ -10,4 +10,4 @@ Reports: X2. Harm: security. State: fixed.
 
 **Cost.** A rightly signed token with a `jwk` header used to be accepted. That key was never used.
 
-**Test.** `JwtAuthenticatorTest.aKeyInsideATokenIsNotEvenParsed`, which failed before the fix.
+**Test.** `JwtAuthenticatorTest.aKeyInsideATokenIsNotEvenParsed`, which failed before the fix. On real processes it no longer shows.

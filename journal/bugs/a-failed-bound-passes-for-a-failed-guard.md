@@ -10,4 +10,4 @@ Reports: P7. Harm: wrong answer. State: fixed.
 
 **Cost.** A new reason in the client's protocol, the log and checkpoints.
 
-**Test.** `FinalNoTest.aBoundIsStillABoundWhenItsNoIsRepeated`, which failed before the fix. `ApplierTest.aBoundThatCannotHoldIsAFinalNo` now expects the new reason, and `OutcomesTest.aFailedGuardAbortsWithoutARerun` sends it.
+**Test.** `FinalNoTest.aBoundIsStillABoundWhenItsNoIsRepeated`, which failed before the fix. `ApplierTest.aBoundThatCannotHoldIsAFinalNo` now expects the new reason, and `OutcomesTest.aFailedGuardAbortsWithoutARerun` sends it. On real processes it no longer shows.

@@ -10,4 +10,4 @@ Reports: X9. Harm: security. State: fixed.
 
 **Cost.** None. No hello had room for such a token.
 
-**Test.** `JwtAuthenticatorTest.aTokenThatCouldNotBeInAHelloIsNotEvenParsed`, which failed before the fix.
+**Test.** `JwtAuthenticatorTest.aTokenThatCouldNotBeInAHelloIsNotEvenParsed`, which failed before the fix. On real processes it no longer shows.

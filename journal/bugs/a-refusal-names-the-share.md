@@ -10,4 +10,4 @@ Reports: X17. Harm: security. State: fixed.
 
 **Cost.** The access log has the id too, in those cases.
 
-**Test.** `AccessTest.aShareThatIsNamedByItsIdIsNotNamedToThoseWhoMayNotReadIt`, which failed before the fix.
+**Test.** `AccessTest.aShareThatIsNamedByItsIdIsNotNamedToThoseWhoMayNotReadIt`, which failed before the fix. On real processes it no longer shows.

@@ -10,4 +10,4 @@ Reports: X18. Harm: security. State: fixed.
 
 **Cost.** One read of a small file for each login and renewal.
 
-**Test.** `JwtAuthenticatorTest.aKeyThatIsReplacedInItsFileStopsCountingWhateverItsForm`, which failed before the fix.
+**Test.** `JwtAuthenticatorTest.aKeyThatIsReplacedInItsFileStopsCountingWhateverItsForm`, which failed before the fix. On real processes it no longer shows.

@@ -10,4 +10,4 @@ Reports: C1 P3. Harm: wrong answer. State: fixed.
 
 **Cost.** Two new messages between servers. One more round for such a no, unless all other groups voted yes. While a group that was read is down, the call is refused, where it was aborted.
 
-**Test.** `FinalNoTest`, whose two stories with a stale read failed before the fix, and three new cases in `CommitsTest`. The simulation's `Model.rejected` now demands fresh reads of an abort. With that alone, 7 of the seeds 1 to 300 failed, and with the fix none.
+**Test.** `FinalNoTest`, whose two stories with a stale read failed before the fix, and three new cases in `CommitsTest`. The simulation's `Model.rejected` now demands fresh reads of an abort. With that alone, 7 of the seeds 1 to 300 failed, and with the fix none. On real processes, with 29 pauses of a leader, 7,750 calls committed and none was aborted.

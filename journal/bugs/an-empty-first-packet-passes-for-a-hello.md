@@ -10,4 +10,4 @@ Reports: X1 X3. Harm: security. State: fixed.
 
 **Cost.** None.
 
-**Test.** `AccessTest.aStrangersFirstPacketMustBeItsHello`, which failed before the fix. `HostileClientsTest` now also sends the ten kinds of message and the command that it lacked.
+**Test.** `AccessTest.aStrangersFirstPacketMustBeItsHello`, which failed before the fix. `HostileClientsTest` now also sends the ten kinds of message and the command that it lacked. On real processes it no longer shows.

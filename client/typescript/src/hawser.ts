@@ -63,7 +63,10 @@ export class Hawser {
   static async connect(addresses: string | readonly string[], options: ConnectOptions = {}): Promise<Hawser> {
     const urls = (typeof addresses === 'string' ? addresses.split(',') : addresses).map((one) => urlOf(one.trim()));
     if (urls.length === 0) throw new TypeError('Give the address of at least one gateway.');
-    const tokens = new Tokens(options.token ?? '');
+    const tokens = new Tokens(
+      options.token ?? '',
+      urls.every((url) => url.startsWith('wss:')),
+    );
     const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
     const startMs = performance.now();
     await tokens.fetchFirst(deadlineMs);

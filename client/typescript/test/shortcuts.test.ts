@@ -376,7 +376,7 @@ describe('a shortcut', () => {
 
   test('is given a new token once', async () => {
     let token = 'first';
-    const { gateway, leader } = await hotYard({ token: () => token });
+    const { gateway, leader } = await hotYard({ token: () => token }, { addresses: 'wss://gateway:1' });
     token = 'second';
     await pass(35_000);
 

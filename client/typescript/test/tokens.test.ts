@@ -2,7 +2,7 @@ import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, test } from 'vitest';
 import { WebSocket } from 'ws';
-import type { TokenSource } from '../src/index.js';
+import { Hawser, type TokenSource } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('secured');
@@ -18,6 +18,14 @@ async function connectWith(token: TokenSource, onDial = () => {}) {
 test('a missing or expired token is denied at once', async () => {
   for (const token of ['', await cluster.ask('token crane -1 write:*')]) {
     await expect(connectWith(token)).rejects.toMatchObject({ reason: 'denied' });
+  }
+});
+
+test('a token is never sent without TLS', async () => {
+  const openSocket = () => expect.unreachable('dialled');
+  for (const token of ['secret', () => 'secret']) {
+    const connecting = Hawser.connect('wss://a:1,b:1', { token, openSocket, deadlineMs: 100 });
+    await expect(connecting).rejects.toThrow('only over TLS');
   }
 });
 

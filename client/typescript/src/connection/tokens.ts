@@ -18,7 +18,10 @@ export class Tokens {
   #asked = 0;
   #answered = 0;
 
-  constructor(private readonly source: TokenSource) {}
+  constructor(
+    private readonly source: TokenSource,
+    private readonly isOverTls: boolean,
+  ) {}
 
   /** Gets the first token, without which no gateway can be dialled. */
   fetchFirst(timeoutMs: number): Promise<void> {
@@ -33,7 +36,7 @@ export class Tokens {
 
   async fetch(): Promise<void> {
     if (typeof this.source === 'string') {
-      this.current = requireWellFormed(this.source);
+      this.#take(this.source);
       return;
     }
     const asked = ++this.#asked;
@@ -41,8 +44,15 @@ export class Tokens {
     const token = await this.source();
     if (asked < this.#answered) return;
     this.#answered = asked;
-    this.current = requireWellFormed(token);
+    this.#take(token);
     this.#dueAtMs = performance.now() + Math.max(LEAST_GAP_MS, Math.min(remainingMs(token) / 3, LONGEST_GAP_MS));
+  }
+
+  #take(token: string): void {
+    if (token !== '' && !this.isOverTls) {
+      throw new TypeError('A token is sent only over TLS. Start each address with wss://, or give no token.');
+    }
+    this.current = requireWellFormed(token);
   }
 
   /** Brings the next fetch forward, as the cluster has rejected the token. */

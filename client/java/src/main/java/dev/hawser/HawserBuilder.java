@@ -20,6 +20,7 @@ public final class HawserBuilder {
     private Duration deadline = Duration.ofSeconds(10);
     private Duration connectTimeout = Duration.ofSeconds(10);
     private Supplier<String> token = () -> "";
+    private boolean hasToken;
     private boolean tls;
     private @Nullable Path trustedCertificates;
     private final List<OutcomeListener> outcomeListeners = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class HawserBuilder {
      */
     public HawserBuilder token(Supplier<String> token) {
         this.token = Objects.requireNonNull(token);
+        this.hasToken = true;
         return this;
     }
 
@@ -121,8 +123,14 @@ public final class HawserBuilder {
      *
      * @throws UnavailableException if none answers within the connect timeout
      * @throws AccessDeniedException if the cluster rejects the token
+     * @throws IllegalStateException if there is a token and no TLS
      */
     public Hawser connect() {
+        if (hasToken && !tls) {
+            throw new IllegalStateException(
+                    "A token is sent only over TLS. Name the cluster's authority with 'trust', or ask for 'tls'. "
+                            + "A cluster without security needs no token.");
+        }
         return Connector.connect(
                 new ClientSettings(
                         addresses,

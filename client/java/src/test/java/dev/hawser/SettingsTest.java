@@ -24,6 +24,14 @@ class SettingsTest {
     }
 
     @Test
+    void aTokenIsNeverSentWithoutTls() {
+        HawserBuilder builder = Hawser.builder("127.0.0.1:1").connectTimeout(Duration.ofMillis(100));
+        assertThatThrownBy(builder.token(() -> "secret")::connect)
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("TLS");
+    }
+
+    @Test
     void transactionIdSurvivesBeingStoredAsText() {
         TransactionId id = new TransactionId(7, Long.MIN_VALUE + 5, 123_456);
         assertThat(TransactionId.parse(id.toString())).isEqualTo(id);

@@ -33,6 +33,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private final Outbox outbox;
     private @Nullable Listener listener;
     private @Nullable Channel channel;
+    private Object holder = "nobody yet";
     private boolean reading = true;
     private boolean congested;
     private boolean closed;
@@ -75,6 +76,16 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
                 ? NetUtil.toSocketAddressString(address)
                 : Link.super.remoteAddress();
+    }
+
+    @Override
+    public void belongsTo(Object holder) {
+        this.holder = holder;
+    }
+
+    /** Returns whom the link belongs to. All links that have not been told have the same holder. */
+    public Object holder() {
+        return holder;
     }
 
     @Override

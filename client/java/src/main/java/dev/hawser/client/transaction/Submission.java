@@ -12,7 +12,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
-import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.ToGateway;

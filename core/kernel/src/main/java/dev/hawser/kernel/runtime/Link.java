@@ -22,6 +22,9 @@ public interface Link {
         return "an unknown address";
     }
 
+    /** Says whose ration the link's half-received messages count against. Holders are told apart by {@code equals}. */
+    default void belongsTo(Object holder) {}
+
     /** Hears what happens on a link. */
     interface Listener {
         void onMessage(byte[] message);

@@ -13,6 +13,7 @@ import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.sessions.Lane;
 import dev.hawser.server.gateway.sessions.Reception;
+import dev.hawser.server.gateway.turns.SeniorReaders;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
@@ -60,6 +61,8 @@ public final class Gateway {
                 new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
                 new OldCopies(() -> roomForOldCopies(settings, heap)),
                 heap,
+                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                new SeniorReaders(),
                 new AtomicLong(),
                 loads);
         for (Loop loop : laneLoops) {

@@ -1,8 +1,5 @@
 package dev.hawser.server.gateway;
 
-import dev.hawser.server.peers.AttemptId;
-import dev.hawser.server.peers.ToLane;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -22,10 +19,13 @@ import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.Denied;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Validate;
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;

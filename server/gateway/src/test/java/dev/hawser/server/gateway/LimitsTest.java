@@ -9,6 +9,7 @@ import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
@@ -19,6 +20,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Validate;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
@@ -27,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What one session, or one identity, can take of a gateway. */
@@ -50,6 +53,79 @@ class LimitsTest {
                 .isEqualTo(Code.TRY_ELSEWHERE);
         taken.get(1).disconnect();
         assertThat(scene.processAs("greedy").isClosed()).isFalse();
+    }
+
+    @Test
+    void opensThatWaitAreLimitedEvenIfTheyHaveNoShares() {
+        process.congest();
+        for (int request = 0; request < 5_000; request++) {
+            process.say(new ToGateway.Reopen(request, List.of(), List.of()));
+        }
+
+        assertThat(process.take(ToProcess.Failed.class))
+                .hasSize(5_000 - 4_096)
+                .allMatch(failed -> failed.problem().code() == Code.OVERLOADED);
+    }
+
+    @Test
+    void messagesThatWalkThroughManySharesAreTakenAFewAtATime() {
+        List<Integer> ids = IntStream.range(0, 2_000)
+                .mapToObj(i -> scene.catalog.add("share " + i, 1).id())
+                .toList();
+        var wide = new ScriptedProcess(scene);
+        wide.stopProbing();
+        wide.appliesFrames = false;
+        wide.say(new ToGateway.Hello(ToGateway.VERSION, 0, "", Scene.START, ids));
+
+        wide.say(LongStream.rangeClosed(1, 2_000).mapToObj(ToGateway.Probe::new).toArray(ToGateway[]::new));
+        List<ToProcess.Pulse> pulses = new ArrayList<>(wide.take(ToProcess.Pulse.class));
+        assertThat(pulses.size()).isLessThan(500);
+
+        scene.runMillis(2_000);
+        pulses.addAll(wide.take(ToProcess.Pulse.class));
+        assertThat(pulses.stream().map(ToProcess.Pulse::probe).filter(probe -> probe > 0))
+                .hasSize(2_000)
+                .isSorted();
+        assertThat(wide.isRead()).isTrue();
+    }
+
+    @Test
+    void aNameThatNoShareCanHaveIsNotQuoted() {
+        scene.identities.put("nobody", new Identity("nobody", 1, Identity.FOREVER, List.of()));
+        ScriptedProcess nobody = scene.processAs("nobody");
+        String name = "x".repeat(100_000);
+
+        nobody.say(new ToGateway.Open(1, List.of(name), false), new ToGateway.Locate(2, name));
+
+        assertThat(nobody.take(ToProcess.Failed.class)).hasSize(2);
+        assertThat(nobody.bytesReceived).isLessThan(1_000);
+    }
+
+    @Test
+    void repliesThatAreNotReadAreLimitedForTheIdentityAndThoseThatAreReadAreNot() {
+        IntStream.range(0, 10_000).forEach(i -> scene.catalog.add("x".repeat(194) + i, 1));
+        var all = List.of(new Grant(Right.READ, "*"));
+        scene.identities.put("deaf", new Identity("deaf", 1, Identity.FOREVER, all));
+        scene.identities.put("keen", new Identity("keen", 2, Identity.FOREVER, all));
+        ToGateway[] lists = IntStream.range(0, 14)
+                .mapToObj(request -> new ToGateway.ListShares(request, ""))
+                .toArray(ToGateway[]::new);
+        List<ScriptedProcess> deaf = List.of(scene.processAs("deaf"), scene.processAs("deaf"), scene.processAs("deaf"));
+        for (ScriptedProcess session : deaf) {
+            session.congest();
+            session.say(lists);
+        }
+        assertThat(deaf).extracting(ScriptedProcess::isClosed).containsExactly(false, false, true);
+
+        ScriptedProcess keen = scene.processAs("keen");
+        for (int round = 0; round < 3; round++) {
+            keen.congest();
+            keen.say(lists);
+            keen.drain();
+            assertThat(keen.take(ToProcess.ShareNames.class)).hasSize(lists.length);
+            keen.packets.clear();
+        }
+        assertThat(keen.isClosed()).isFalse();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
@@ -21,6 +22,7 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -228,6 +230,43 @@ class TurnTakingTest {
         ask(reader, 5, yard);
         assertThat(scene.first.take(QueueForTurn.class)).isEmpty();
         assertThat(reader.take(TurnGranted.class)).hasSize(2);
+    }
+
+    @Test
+    void anIdentityThatMayOnlyReadGoesAheadOfWaitingWritersOnlyNowAndThen() {
+        scene.identities.put(
+                "reader", new Identity("reader", 5, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
+        LongSupplier ageInANewSession = () -> {
+            long rank = claimRank(scene.processAs("reader", yard), scene.newId(5), 1);
+            return scene.clock.now() - rank;
+        };
+        ScriptedProcess first = scene.processAs("reader", yard);
+        TxId id = scene.newId(5);
+        assertThat(claimRank(first, id, 1)).isEqualTo(scene.clock.now() - TRUSTED_MICROS);
+        assertThat(ageInANewSession.getAsLong()).isLessThanOrEqualTo(Micros.ofMillis(100));
+
+        ready(scene.first, id, 0);
+        scene.runMillis(30);
+        first.say(new ToGateway.EndTurn(id));
+        assertThat(ageInANewSession.getAsLong()).isLessThanOrEqualTo(Micros.ofMillis(100));
+
+        scene.runMillis(600);
+        assertThat(ageInANewSession.getAsLong()).isEqualTo(TRUSTED_MICROS);
+    }
+
+    @Test
+    void anAttemptThatUsesAShareWhichItMayOnlyReadHasNoOldRank() {
+        var grants = List.of(new Grant(Right.READ, "*"), new Grant(Right.WRITE, "berth"));
+        scene.identities.put("reader", new Identity("reader", 5, Identity.FOREVER, grants));
+        var reading = new Part(yard.id(), List.of(Key.of("k")), List.of(), List.of());
+        var writing = new Part(scene.berth.id(), List.of(), List.of(), List.of(Scene.set("k", 1)));
+
+        scene.processAs("reader", yard, scene.berth)
+                .say(new ToGateway.Submit(
+                        new Attempt(scene.newId(5), 1, 1, Scene.START, 0, List.of(reading, writing))));
+
+        long rank = scene.first.take(ToGroup.Validate.class).get(0).attempt().rank();
+        assertThat(scene.clock.now() - rank).isLessThanOrEqualTo(Micros.ofMillis(100));
     }
 
     @Test

@@ -57,7 +57,9 @@ class FinalNoTest {
     void aGuardThatTrulyFailsAbortsAtTheFirstRunThoughTheGroupsOfItsReadsHaveGivenUp() {
         var outcome = story.await(weigher.hawser().runAsync(tx -> {
             register(weigher).put(tx, "box", register(weigher).require(tx, "box"));
-            weigher.share("share2").map("seals", String.class).put(tx, "box", register(weigher).require(tx, "box"));
+            weigher.share("share2")
+                    .map("seals", String.class)
+                    .put(tx, "box", register(weigher).require(tx, "box"));
             yard(weigher).update(tx, "nowhere", Update.set("weightKg", 1));
             noteInOffice(tx);
         }));
@@ -69,7 +71,8 @@ class FinalNoTest {
     void aBoundIsStillABoundWhenItsNoIsRepeated() {
         Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
         var adding = weigher.hawser()
-                .runAsync(tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6));
+                .runAsync(
+                        tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6));
         story.passMillis(100);
         mend.run();
 
@@ -95,10 +98,10 @@ class FinalNoTest {
 
     private void moveBox(String from, String to) {
         var moved = story.await(mover.hawser().runAsync(tx -> {
-                    yard(mover).delete(tx, from);
-                    yard(mover).put(tx, to, new Box(0));
-                    register(mover).put(tx, "box", to);
-                }));
+            yard(mover).delete(tx, from);
+            yard(mover).put(tx, to, new Box(0));
+            register(mover).put(tx, "box", to);
+        }));
         assertThat(moved).isInstanceOf(Outcome.Committed.class);
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.server.peers.ToLane;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
@@ -25,6 +24,7 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.Voted;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
@@ -112,6 +112,9 @@ public final class Commits {
             forget(earlier);
         }
         long rank = Ranks.admit(attempt.rank(), routes.clock().now());
+        if (split.usesShareOnlyReadable()) {
+            rank = Ranks.ofReader(rank, routes.clock().now());
+        }
         List<Request> requests = requests(caller, split, rank, bytes);
         var flight = new InFlight(
                 attempt, rank, heldBytes, from, requests, turns.spend(caller, attempt.id(), split.groups()));

@@ -1,18 +1,17 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.server.peers.ToGroup;
-import dev.hawser.kernel.commit.Part;
-import java.util.ArrayList;
-import java.util.Objects;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Tally;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +115,7 @@ final class InFlight {
             Attempt reads = reason.restsOnReads() && !known ? request.reads() : null;
             if (reads != null) {
                 var recheck = Encoded.of(new ToGroup.Recheck(lane, denier, reads), RECHECK_BYTES);
-                rechecks.add(new Request(request.group, request.load, recheck));
+                rechecks.add(new Request(request.group, request.load, request.bookmarks, recheck));
             }
         }
         return rechecks;
@@ -152,7 +151,8 @@ final class InFlight {
         /** Returns the attempt with nothing but its reads in this group, or null if it has none. */
         private @Nullable Attempt reads() {
             ToGroup asked = ToGroup.read(message.bytes().reader());
-            Attempt whole = asked instanceof ToGroup.Check check ? check.attempt() : ((ToGroup.Validate) asked).attempt();
+            Attempt whole =
+                    asked instanceof ToGroup.Check check ? check.attempt() : ((ToGroup.Validate) asked).attempt();
             List<Part> parts = whole.parts().stream()
                     .filter(part -> !part.reads().isEmpty())
                     .map(part -> new Part(part.share(), part.reads(), List.of(), List.of()))

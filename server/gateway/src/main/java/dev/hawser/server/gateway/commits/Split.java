@@ -34,6 +34,7 @@ final class Split {
     private final int[] groupOfPart;
     private final List<Integer> groups = new ArrayList<>(2);
     private final List<OpenShare> misplaced = new ArrayList<>(0);
+    private boolean usesShareOnlyReadable;
 
     /** Takes an attempt all of whose shares the caller has open. */
     Split(Caller caller, ToGateway.Submit submit) {
@@ -42,6 +43,7 @@ final class Split {
         for (int i = 0; i < groupOfPart.length; i++) {
             OpenShare share =
                     Objects.requireNonNull(caller.share(whole.parts().get(i).share()));
+            usesShareOnlyReadable |= !share.writable();
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
             groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
             if (groupOfPart[i] != share.group()) {
@@ -85,6 +87,10 @@ final class Split {
     /** Returns the shares that are not where the process has said, as far as this gateway knows. */
     List<OpenShare> misplaced() {
         return misplaced;
+    }
+
+    boolean usesShareOnlyReadable() {
+        return usesShareOnlyReadable;
     }
 
     boolean isWithdrawn() {

@@ -144,9 +144,11 @@ public final class FrameStream {
 
     /** Returns how many shares are open, set aside or waiting to join. */
     public int heldCount() {
-        return open.size()
-                + aside.size()
-                + joins.shareSets().stream().mapToInt(ShareSet::size).sum();
+        return open.size() + aside.size() + joins.shareCount();
+    }
+
+    public int waitingJoins() {
+        return joins.count();
     }
 
     /** Returns how many shares would be held if these joined too. One that comes back from aside takes no more room. */

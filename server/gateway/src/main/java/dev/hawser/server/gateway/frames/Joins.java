@@ -37,6 +37,7 @@ final class Joins {
     private final long beatMicros;
     private final Runnable wake;
     private final List<Join> waiting = new ArrayList<>();
+    private int shareCount;
     private Timer check = Timer.NONE;
 
     private static final class Join {
@@ -76,6 +77,7 @@ final class Joins {
             join.viewsOfCopies.put(shares.get(i).id(), views.get(i));
         }
         waiting.add(join);
+        shareCount += join.shares.size();
         for (GroupProgress group : join.shares.groups()) {
             routes.hub().askLatestSoon(group);
         }
@@ -97,6 +99,14 @@ final class Joins {
         return waiting.isEmpty();
     }
 
+    int count() {
+        return waiting.size();
+    }
+
+    int shareCount() {
+        return shareCount;
+    }
+
     /** Returns the sets of shares that wait. */
     List<ShareSet> shareSets() {
         return waiting.stream().map(join -> join.shares).toList();
@@ -111,6 +121,7 @@ final class Joins {
         long needed = capture.tryJoin(
                 join.shares.shares(), join.viewsOfCopies, join.shares.latestAfter(Math.max(join.round, namedRound)));
         if (needed == 0) {
+            shareCount -= join.shares.size();
             Arrays.stream(join.shares.shares()).forEach(open::add);
             join.ids.forEach(aside::remove);
             outlet.send(new Opened(join.request, join.ids, join.generations));
@@ -153,6 +164,7 @@ final class Joins {
         waiting.removeIf(join -> {
             Problem problem = whyHopeless(join);
             if (problem != null) {
+                shareCount -= join.shares.size();
                 join.shares.clear();
                 outlet.send(new Failed(join.request, problem));
             }
@@ -188,5 +200,6 @@ final class Joins {
         check.cancel();
         waiting.forEach(join -> join.shares.clear());
         waiting.clear();
+        shareCount = 0;
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The sending side of a session's link. All that one pass of the loop has for the process leaves as one packet.
  *
  * <p>Frames wait for room in the {@link SendWindow} and for a congested link, but replies cannot. So once enough of those have piled up the outlet stops
- * reading requests, and what is queued stays bounded.
+ * reading requests. Those that it has read may still have large replies, which count as {@link UnreadReplies}.
  */
 public final class Outlet {
     /** The most of a frame that goes into one packet, however fast the link. */
@@ -34,6 +34,8 @@ public final class Outlet {
     private boolean flushPosted;
     private @Nullable SendWindow window;
     private long bytesWhileCongested;
+    private @Nullable UnreadReplies unread;
+    private int pendingReplyBytes;
     private boolean closed;
 
     /** Makes an outlet that runs the task before each flush, as the last chance to add to the packet. */
@@ -48,7 +50,9 @@ public final class Outlet {
     public void send(ToProcess message) {
         if (!closed) {
             ByteWriter out = writer();
+            int start = out.size();
             message.write(out);
+            pendingReplyBytes += message instanceof ToProcess.FramePart ? 0 : out.size() - start;
             if (out.size() >= FULL_PACKET_BYTES) {
                 flush();
             }
@@ -99,6 +103,11 @@ public final class Outlet {
         window = new SendWindow(silence);
     }
 
+    /** From now on, the outlet sends nothing more once there is no room for the replies that the process has not read. */
+    public void count(UnreadReplies unread) {
+        this.unread = unread;
+    }
+
     public void onReceipt(long bytes) {
         if (window != null) {
             window.onReceipt(bytes, loop.nowMicros());
@@ -125,6 +134,7 @@ public final class Outlet {
             link.setReading(true);
         }
         bytesWhileCongested = 0;
+        forgetUnread();
     }
 
     /** Sends what is pending, and closes the link. */
@@ -132,6 +142,13 @@ public final class Outlet {
         flush();
         closed = true;
         link.close();
+        forgetUnread();
+    }
+
+    private void forgetUnread() {
+        if (unread != null) {
+            unread.clear();
+        }
     }
 
     private void runPostedFlush() {
@@ -151,7 +168,7 @@ public final class Outlet {
         }
         byte[] packet = writers.finish(pending);
         pending = null;
-        if (packet.length == 0) {
+        if (packet.length == 0 || closed) {
             return;
         }
         if (link.isCongested()) {
@@ -164,6 +181,11 @@ public final class Outlet {
             window.onSent(packet.length, loop.nowMicros());
         }
         counts.bytesSent += packet.length;
+        int replyBytes = pendingReplyBytes;
+        pendingReplyBytes = 0;
         link.send(packet);
+        if (unread != null && link.isCongested() && !unread.tryAdd(replyBytes)) {
+            closed = true;
+        }
     }
 }

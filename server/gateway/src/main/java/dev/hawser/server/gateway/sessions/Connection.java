@@ -20,6 +20,9 @@ import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.lane.UnreadReplies;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +35,23 @@ final class Connection implements Link.Listener {
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
     private static final String ONLY_A_HELLO = "nothing but one hello may come before the welcome";
+    private static final Problem UNREAD =
+            new Problem(Code.TRY_ELSEWHERE, "too many replies to this identity have not been read");
     private static final Problem OUT_OF_REACH =
             new Problem(Code.TRY_ELSEWHERE, "the gateway can reach none of those shares");
 
     private final long number;
+    private final Link link;
     private final String address;
     private final Services services;
     private final Throttle throttle;
     private final Outlet outlet;
     private final Consumer<Connection> onClosed;
+
+    /** The packet that is being taken, and those that were read before the throttle could stop the link. */
+    private final Deque<ByteReader> packets = new ArrayDeque<>(1);
+
+    private int messagesOfPacket;
     private boolean greeted;
     private boolean entered;
     private @Nullable Identity firstIdentity;
@@ -53,6 +64,7 @@ final class Connection implements Link.Listener {
 
     Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
         this.number = number;
+        this.link = link;
         this.address = link.remoteAddress();
         this.services = services;
         this.throttle = new Throttle(link);
@@ -73,19 +85,39 @@ final class Connection implements Link.Listener {
     @Override
     public void onMessage(byte[] bytes) {
         silenceMicros = 0;
+        // The port trusts a connection with more once it has sent a packet, so that packet must be the hello.
+        if (session == null && (greeted || bytes.length == 0)) {
+            dismiss(new Problem(Code.MALFORMED, ONLY_A_HELLO));
+            return;
+        }
+        packets.add(new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET));
+        if (packets.size() == 1) {
+            takePackets();
+        } else if (throttle.isResting()) {
+            // The outlet may have let the link be read again.
+            link.setReading(false);
+        }
+    }
+
+    /** Takes what has arrived, but stops in the middle of a packet whose messages have cost much. */
+    private void takePackets() {
         try {
-            // The port trusts a connection with more once it has sent a packet, so that packet must be the hello.
-            ByteReader.require(session != null || (!greeted && bytes.length > 0), ONLY_A_HELLO);
-            var in = new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET);
-            int messages = 0;
-            while (in.hasMore() && !closed) {
-                ByteReader.require(++messages <= MAX_MESSAGES_PER_PACKET, "a packet has too many messages");
+            for (ByteReader in = packets.peek(); in != null && !closed; in = packets.peek()) {
+                if (!in.hasMore()) {
+                    throttle.charge(messagesOfPacket + MAX_ITEMS_PER_PACKET - in.itemsAllowed());
+                    messagesOfPacket = 0;
+                    packets.remove();
+                    continue;
+                }
+                ByteReader.require(++messagesOfPacket <= MAX_MESSAGES_PER_PACKET, "a packet has too many messages");
                 int start = in.position();
                 ToGateway message = ToGateway.read(in);
                 take(message, in.position() - start - 1);
-            }
-            if (!closed) {
-                throttle.charge(messages + MAX_ITEMS_PER_PACKET - in.itemsAllowed());
+                int cost = session == null || closed ? 0 : session.extraItemsOf(message);
+                throttle.charge(cost);
+                if (cost > 0 && throttle.isResting()) {
+                    return;
+                }
             }
         } catch (MalformedException malformed) {
             dismiss(new Problem(Code.MALFORMED, String.valueOf(malformed.getMessage())));
@@ -207,6 +239,11 @@ final class Connection implements Link.Listener {
         if (hello.role() != Hello.Role.SHORTCUT) {
             outlet.paceByReceipts(services.routes().silence());
         }
+        // Without access control every process is the same admin, so an admin's sessions each count for themselves.
+        Object holder = identity.isAdmin() ? this : identity.owner();
+        link.belongsTo(holder);
+        outlet.count(new UnreadReplies(
+                services.replies(), holder, () -> services.routes().loop().execute(() -> dismiss(UNREAD))));
         gatewaysTold = catalog.gateways();
         outlet.send(new Welcome(
                 catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
@@ -256,6 +293,12 @@ final class Connection implements Link.Listener {
     void tick(long tickMicros) {
         silenceMicros = (throttle.isResting() ? 0 : silenceMicros) + tickMicros;
         throttle.tick(tickMicros);
+        if (!throttle.isResting()) {
+            takePackets();
+        }
+        if (closed) {
+            return;
+        }
         long patienceMicros = services.routes().silence().patienceMicros();
         if (silenceMicros > (session == null ? patienceMicros : 2 * patienceMicros)) {
             services.counts().sessionsDropped++;

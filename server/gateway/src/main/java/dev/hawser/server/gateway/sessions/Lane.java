@@ -20,6 +20,7 @@ import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.turns.SeniorReaders;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
@@ -74,6 +75,8 @@ public final class Lane {
             MemoryBudget memory,
             OldCopies oldCopies,
             Heap heap,
+            MemoryBudget replies,
+            SeniorReaders seniorReaders,
             AtomicLong sessionNumbers,
             Loads loads) {}
 
@@ -88,7 +91,7 @@ public final class Lane {
         this.courier = new Courier(shared.paths, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
-        var turns = new Turns(shared.settings, routes, counts, shared.memory);
+        var turns = new Turns(shared.settings, routes, counts, shared.memory, shared.seniorReaders);
         this.services = new Services(
                 shared.settings,
                 shared.reception,
@@ -102,6 +105,7 @@ public final class Lane {
                 new Resolver(routes, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new FullHeaps(shared.heap),
+                shared.replies,
                 new Origins(loop),
                 new Referrals(loop, shared.catalog, shared.loads, paths.silence()),
                 new SpareWriters(SPARE_WRITERS),

@@ -120,7 +120,7 @@ final class Requests {
             fail(open.request(), new Problem(Code.INVALID, "an open names from 1 to " + MAX_SHARES + " shares"));
             return;
         }
-        if (admit(open.request(), bytes, Rights.lacking(caller.identity(), Right.READ, names))) {
+        if (admit(open.request(), bytes, problemWithNames(names))) {
             // An open that is held back keeps its room in the budget.
             Answer<List<ShareEntry>> joining =
                     answer(open.request(), bytes, shares -> join(open.request(), shares, List.of()));
@@ -132,6 +132,13 @@ final class Requests {
                 services.catalog().find(names, false, loop, found);
             }
         }
+    }
+
+    /** Other refusals quote the name, so its length comes first. */
+    private @Nullable Problem problemWithNames(List<String> names) {
+        return names.stream().anyMatch(name -> name.length() > Shares.MAX_NAME_BYTES)
+                ? new Problem(Code.INVALID, "a share's name has 1 to " + Shares.MAX_NAME_BYTES + " bytes in UTF-8")
+                : Rights.lacking(caller.identity(), Right.READ, names);
     }
 
     private void reopen(ToGateway.Reopen reopen, int bytes) {
@@ -186,6 +193,9 @@ final class Requests {
             fail(request, problem);
         } else if (frames.heldCountWith(shares) > maxOpenShares) {
             fail(request, new Problem(Code.INVALID, "a session may have at most " + maxOpenShares + " shares open"));
+        } else if (frames.waitingJoins() >= maxOpenShares) {
+            // Only those without shares come so far, such as the reopen of a deleted one.
+            fail(request, new Problem(Code.OVERLOADED, "too many opens are under way"));
         } else {
             frames.join(
                     request,
@@ -251,7 +261,7 @@ final class Requests {
     }
 
     private void locate(ToGateway.Locate locate, int bytes) {
-        if (admit(locate.request(), bytes, Rights.lacking(caller.identity(), Right.READ, List.of(locate.name())))) {
+        if (admit(locate.request(), bytes, problemWithNames(List.of(locate.name())))) {
             services.catalog().findLatest(locate.name(), loop, answer(locate.request(), bytes, share -> {
                 int leader = services.routes().leaderOf(share.group());
                 caller.send(new ToProcess.Located(locate.request(), share.id(), share.group(), leader));

@@ -18,6 +18,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
+import dev.hawser.server.memory.MemoryBudget;
 import java.util.List;
 
 /** What a lane's sessions work with. */
@@ -34,6 +35,7 @@ record Services(
         Resolver resolver,
         Budget requests,
         FullHeaps fullHeaps,
+        MemoryBudget replies,
         Origins origins,
         Referrals referrals,
         SpareWriters writers,

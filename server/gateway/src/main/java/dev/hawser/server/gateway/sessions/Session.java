@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that has been welcomed. It hands each of its messages to the part of the lane that deals with it. */
 final class Session implements Caller {
+    private static final int SHARES_PER_ITEM = 8;
+
     private final Services services;
     private final Outlet outlet;
     private final String address;
@@ -146,6 +148,14 @@ final class Session implements Caller {
                     "a shortcut has only the shares of its hello");
             requests.take(message, bytes);
         }
+    }
+
+    /** Returns what a message costs beyond its size, in the {@link Throttle}'s items. Some walk through all the shares. */
+    int extraItemsOf(ToGateway message) {
+        boolean walks = message instanceof ToGateway.Probe
+                || message instanceof ToGateway.Have
+                || message instanceof ToGateway.AskExcerpt;
+        return walks ? frames.heldCount() / SHARES_PER_ITEM : 0;
     }
 
     private void pulse(long probe) {

@@ -170,6 +170,11 @@ final class Turn {
         }
     }
 
+    /** Returns for how long it has been ready in all its groups. */
+    long heldMicros() {
+        return notReady.isEmpty() ? routes.loop().nowMicros() - readyAtMicros : 0;
+    }
+
     boolean isLongAndGranted() {
         return isLong && granted;
     }
@@ -284,8 +289,7 @@ final class Turn {
         lease.cancel();
         taker.account.giveBack(terms.heldBytes);
         if (terms.asReader) {
-            long nowMicros = routes.loop().nowMicros();
-            taker.readerTurnEnded(notReady.isEmpty() ? nowMicros - readyAtMicros : 0, nowMicros);
+            taker.readerTurnEnded(heldMicros(), routes.loop().nowMicros());
         }
         onEnd.accept(this);
         var leave = new ToGroup.LeaveTurn(id, request);

@@ -42,9 +42,12 @@ public final class Turns {
     private final Routes routes;
     private final Counts counts;
     private final Budget budget;
+    private final SeniorReaders seniorReaders;
     private final Map<TxId, Turn> turns = new LinkedHashMap<>();
 
-    public Turns(GatewaySettings settings, Routes routes, Counts counts, MemoryBudget memory) {
+    public Turns(
+            GatewaySettings settings, Routes routes, Counts counts, MemoryBudget memory, SeniorReaders seniorReaders) {
+        this.seniorReaders = seniorReaders;
         this.settings = settings;
         this.budget = new Budget(MAX_TURNS, MAX_TURNS_PER_SESSION, memory);
         this.routes = routes;
@@ -110,8 +113,18 @@ public final class Turns {
         long leaseMicros = Math.min(ask.leaseMicros(), limitMicros);
         long untilMicros = routes.loop().nowMicros() + Math.min(ask.patienceMicros(), MAX_PATIENCE_MICROS);
         String label = ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS));
-        var terms = new Turn.Terms(rank, leaseMicros, limitMicros, untilMicros, label, bytes, heldBytes, asReader);
-        var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> turns.remove(ended.id));
+        long juniorRank = asReader ? Ranks.ofReader(rank, routes.clock().now()) : rank;
+        boolean senior = rank < juniorRank
+                && seniorReaders.tryTake(ask.id().owner(), routes.loop().nowMicros());
+        var terms = new Turn.Terms(
+                senior ? rank : juniorRank, leaseMicros, limitMicros, untilMicros, label, bytes, heldBytes, asReader);
+        var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> {
+            turns.remove(ended.id);
+            if (senior) {
+                seniorReaders.giveBack(
+                        ended.id.owner(), ended.heldMicros(), routes.loop().nowMicros());
+            }
+        });
         turns.put(ask.id(), turn);
         turn.queue();
         return true;
@@ -201,6 +214,7 @@ public final class Turns {
 
     public void tick() {
         long nowMicros = routes.loop().nowMicros();
+        seniorReaders.forgetRested(nowMicros);
         List.copyOf(turns.values()).forEach(turn -> turn.tick(nowMicros));
     }
 }

@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts what the connections of one port take, so that no crowd of them can take it all. Any thread may call it. */
 final class PortQuota {
@@ -16,9 +15,8 @@ final class PortQuota {
     private static final int HEAP_SHARE_FOR_PARTIAL_MESSAGES = 8;
 
     private final int maxClients;
-    private final long maxPartialBytes = Math.max(
-            2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES);
-    private final AtomicLong partialBytes = new AtomicLong();
+    private final PartialMessages partialMessages = new PartialMessages(Math.max(
+            2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES));
     private final AtomicInteger clients = new AtomicInteger();
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private final Set<Channel> silentClients = new LinkedHashSet<>();
@@ -89,8 +87,7 @@ final class PortQuota {
         return clients.get();
     }
 
-    /** Counts bytes of large messages that are still arriving, and tells whether all of them together fit. */
-    boolean addPartialBytes(long bytes) {
-        return partialBytes.addAndGet(bytes) <= maxPartialBytes;
+    PartialMessages partialMessages() {
+        return partialMessages;
     }
 }

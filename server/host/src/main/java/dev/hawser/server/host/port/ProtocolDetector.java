@@ -76,6 +76,7 @@ final class ProtocolDetector {
     private void startSession(Framing framing) {
         NettyLoop loop = services.lanes().loops().get(lane);
         var link = new NettyLink(loop, framing);
+        watchdog.chargeTo(link::holder);
         pipeline.addLast(new MessageCounter(), link);
         link.startSending();
         try {

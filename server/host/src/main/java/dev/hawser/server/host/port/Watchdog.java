@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,13 +33,18 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private boolean stranger = true;
     private long messages;
     private long partialBytes;
-    private long countedBytes;
+    private boolean counted;
+    private Supplier<Object> holder = () -> this;
 
     Watchdog(Channel channel, PortQuota quota, int lane, Duration patience) {
         this.channel = channel;
         this.quota = quota;
         this.lane = lane;
         this.patience = patience;
+    }
+
+    void chargeTo(Supplier<Object> holder) {
+        this.holder = holder;
     }
 
     /** Is told of each whole message. */
@@ -83,23 +89,21 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
         }
         if (stranger && partialBytes > MAX_STRANGER_BYTES) {
             drop("its first message is too large");
-        } else if (partialBytes > UNCOUNTED_PARTIAL_BYTES && !countPartialBytes()) {
-            drop("too many large messages are arriving at once");
-        } else if (check == null) {
+            return;
+        }
+        if (partialBytes > UNCOUNTED_PARTIAL_BYTES) {
+            counted = true;
+            quota.partialMessages().grow(channel, holder.get(), partialBytes);
+        }
+        if (check == null) {
             checkLater();
         }
     }
 
-    private boolean countPartialBytes() {
-        long added = partialBytes - countedBytes;
-        countedBytes = partialBytes;
-        return quota.addPartialBytes(added);
-    }
-
     private void releaseCountedBytes() {
-        if (countedBytes > 0) {
-            quota.addPartialBytes(-countedBytes);
-            countedBytes = 0;
+        if (counted) {
+            quota.partialMessages().end(channel);
+            counted = false;
         }
     }
 

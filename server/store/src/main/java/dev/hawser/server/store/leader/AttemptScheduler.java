@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import java.util.function.Consumer;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
@@ -27,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from gateways to the log and their votes back, giving way to older turns and waiting out marks. */
@@ -134,7 +134,9 @@ final class AttemptScheduler {
 
     void onRecheck(Mailbox lane, int denier, Attempt reads) {
         var id = AttemptId.of(reads);
-        check(new Check(lane, id, denier), reads,
+        check(
+                new Check(lane, id, denier),
+                reads,
                 vote -> context.courier().send(lane, new ToLane.Rechecked(id, denier, context.group(), vote)));
     }
 

@@ -45,16 +45,24 @@ final class Block {
         this.highestBirthSoFar = highestBirthSoFar;
     }
 
-    void collect(long birth, List<Verdict> found) {
+    /** Adds the verdicts on the birth, and tells whether the block was decoded in vain. */
+    boolean collect(long birth, List<Verdict> found) {
         if (birth < lowestBirth || birth > highestBirth) {
-            return;
+            return false;
         }
         if (filter == null) {
             filter = filterOf(data);
         }
-        if (!filter.rulesOut(birth)) {
-            decode(data, birth, found);
+        if (filter.rulesOut(birth)) {
+            return false;
         }
+        int before = found.size();
+        decode(data, birth, found);
+        return found.size() == before;
+    }
+
+    void forEachBirth(LongConsumer action) {
+        forEachBirth(data, action);
     }
 
     /** Returns a block of just the commits that adopters made, or null if there are none. */
@@ -140,7 +148,7 @@ final class Block {
         static Builder resume(Block block) {
             var builder = new Builder();
             builder.out.writeRaw(block.data.array(), block.data.offset(), block.data.length());
-            forEachBirth(block.data, birth -> builder.previousBirth = birth);
+            block.forEachBirth(birth -> builder.previousBirth = birth);
             builder.lowestBirth = block.lowestBirth;
             builder.highestBirth = block.highestBirth;
             builder.newestCommit = block.newestCommit;

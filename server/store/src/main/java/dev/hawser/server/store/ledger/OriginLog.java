@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The verdicts on one origin's ids, in the order reached. Births mostly rise, so a new id is ruled out at once. */
@@ -13,6 +14,11 @@ final class OriginLog {
 
     private final List<Block> sealed = new ArrayList<>();
     private Block.@Nullable Builder filling;
+
+    /** One for each run of {@link Shelf#BLOCKS} sealed blocks, as far as searches have needed them. */
+    private List<Shelf> shelves = List.of();
+
+    private long vainDecodings;
     private long highestBirth;
     private long heardThrough;
 
@@ -45,9 +51,31 @@ final class OriginLog {
             filling.collect(birth, found);
         }
         for (int i = sealed.size() - 1; i >= 0 && sealed.get(i).highestBirthSoFar >= birth; i--) {
-            sealed.get(i).collect(birth, found);
+            int shelf = i / Shelf.BLOCKS;
+            if (shelf < shelves.size() && shelves.get(shelf).rulesOut(birth)) {
+                i = shelf * Shelf.BLOCKS;
+            } else if (sealed.get(i).collect(birth, found)) {
+                onDecodedInVain(shelf);
+            }
         }
         return found;
+    }
+
+    /** Returns how many blocks the searches so far have decoded in vain, which is most of their cost. */
+    long vainDecodings() {
+        return vainDecodings;
+    }
+
+    private void onDecodedInVain(int shelf) {
+        vainDecodings++;
+        if (shelves.size() < sealed.size() / Shelf.BLOCKS) {
+            shelves = Stream.concat(shelves.stream(), Stream.generate(Shelf::new))
+                    .limit(sealed.size() / Shelf.BLOCKS)
+                    .toList();
+        }
+        if (shelf < shelves.size()) {
+            shelves.get(shelf).onDecodedInVain(sealed.subList(shelf * Shelf.BLOCKS, (shelf + 1) * Shelf.BLOCKS));
+        }
     }
 
     void acknowledge(long time) {
@@ -58,6 +86,7 @@ final class OriginLog {
     boolean forget(long floor, long longFloor) {
         List<Block> before = List.copyOf(sealed);
         sealed.clear();
+        shelves = List.of();
         for (Block block : before) {
             Block rest = restOf(block, floor, longFloor);
             if (rest != null) {

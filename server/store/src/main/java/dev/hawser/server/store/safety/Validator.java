@@ -1,6 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.server.peers.AttemptId;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
@@ -12,6 +11,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.claims.Stakes;
@@ -116,8 +116,10 @@ public final class Validator {
         // The reads of a denied attempt may be rechecked while it is still prepared here.
         var own = AttemptId.of(attempt);
         for (Claim claim : Claim.of(attempt)) {
-            ClaimTable.Held<Prepared> mark =
-                    marks.find(claim, held -> held.claim().mode().conflictsWith(claim.mode()) && !held.holder().id().equals(own));
+            ClaimTable.Held<Prepared> mark = marks.find(
+                    claim,
+                    held -> held.claim().mode().conflictsWith(claim.mode())
+                            && !held.holder().id().equals(own));
             if (mark == null) {
                 continue;
             }

@@ -112,7 +112,7 @@ final class Queues {
     private @Nullable Ticket nearestOlder(
             Ticket ticket, ClaimTable<Seniority> among, BiPredicate<Claim.Mode, Claim.Mode> clash) {
         ClaimTable.Held<Seniority> nearest = null;
-        for (Claim claim : ticket.claims()) {
+        for (Claim claim : ticket.claimsToLookUp(among)) {
             // A claim that no writer would clash with has nothing to look for.
             if (clash.test(claim.mode(), Claim.Mode.WRITE)) {
                 nearest = among.later(

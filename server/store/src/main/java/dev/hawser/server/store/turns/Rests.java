@@ -58,7 +58,7 @@ final class Rests {
         if (running.isEmpty() || !ticket.mayBePutOff()) {
             return false;
         }
-        for (Claim claim : ticket.claims()) {
+        for (Claim claim : ticket.claimsToLookUp(restingKeys)) {
             ClaimTable.Held<Rest> resting = restingKeys.find(claim, held -> isMeantFor(held.holder(), ticket));
             if (resting != null) {
                 ticket.rest = resting.holder();
@@ -120,7 +120,7 @@ final class Rests {
         }
         Set<Claim> wanted = new LinkedHashSet<>();
         List<Ticket> quick = new ArrayList<>();
-        for (Claim claim : holder.claims()) {
+        for (Claim claim : holder.claimsToLookUp(queues.allClaims)) {
             queues.allClaims.forEachOverlapping(claim, held -> {
                 Ticket waiter = queues.ticketOf(held);
                 if (held.claim().mode().conflictsWith(claim.mode())

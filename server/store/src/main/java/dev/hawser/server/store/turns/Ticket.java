@@ -3,6 +3,8 @@ package dev.hawser.server.store.turns;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.claims.ClaimTable;
+import dev.hawser.server.store.safety.Effort;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction's place in the queues for the keys that it claims. */
 final class Ticket {
+    private static final int FEW_CLAIMS = 16;
+
     /** How far a ticket has got. */
     enum Stage {
         /** It waits for an older ticket. */
@@ -82,5 +86,10 @@ final class Ticket {
 
     List<Claim> claims() {
         return request.claims();
+    }
+
+    /** A table can grow after the ticket has joined. Turns are only advice, so one that would take too long to search is taken to be empty. */
+    List<Claim> claimsToLookUp(ClaimTable<?> table) {
+        return claims().size() <= FEW_CLAIMS || Effort.canSearch(table, claims()) ? claims() : List.of();
     }
 }

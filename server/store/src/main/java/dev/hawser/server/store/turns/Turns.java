@@ -16,7 +16,6 @@ import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.safety.Effort;
 import dev.hawser.server.store.safety.GroupState;
-import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -241,19 +240,19 @@ public final class Turns {
     }
 
     private boolean isClear(Ticket ticket) {
-        for (Claim claim : ticket.claims()) {
-            // A parked attempt may stay for hours. The holder is better told so than left to hold others off.
-            Predicate<ClaimTable.Held<Prepared>> marks =
-                    held -> held.claim().mode().conflictsWith(claim.mode())
-                            && !held.holder().isParked();
-            Predicate<ClaimTable.Held<Seniority>> younger =
-                    held -> held.claim().mode().conflictsWith(claim.mode()) && keepsItsTurn(queues.ticketOf(held));
-            if (state.undecided().marks().find(claim, marks) != null
-                    || queues.grantedClaims.find(claim, younger) != null) {
-                return false;
+        // A parked attempt may stay for hours. The holder is better told so than left to hold others off.
+        return !meets(ticket, state.undecided().marks(), held -> !held.holder().isParked())
+                && !meets(ticket, queues.grantedClaims, held -> keepsItsTurn(queues.ticketOf(held)));
+    }
+
+    private static <H> boolean meets(Ticket ticket, ClaimTable<H> table, Predicate<ClaimTable.Held<H>> counts) {
+        for (Claim claim : ticket.claimsToLookUp(table)) {
+            if (table.find(claim, held -> held.claim().mode().conflictsWith(claim.mode()) && counts.test(held))
+                    != null) {
+                return true;
             }
         }
-        return true;
+        return false;
     }
 
     /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
@@ -17,7 +18,10 @@ import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnsTest {
     private static final Key HOT = Key.of("hot");
@@ -252,6 +256,55 @@ class TurnsTest {
         assertThat(granted).containsExactly(holder.id(), patient.id());
     }
 
+    @Test
+    void aTicketThatHasBecomeTooCostlyToCompareWithTheOthersIsNoLongerCompared() {
+        Attempt first = group.attempt(Key.of("a0"), put(Key.of("a0")));
+        Attempt second = group.attempt(Key.of("a1"), put(Key.of("a1")));
+        queue(first);
+        queue(second);
+        Attempt wide = increment();
+        queue(wide, writesOf(wide, "a", 30_000));
+        queueRanges(300);
+        assertThat(granted).doesNotContain(wide.id());
+
+        use(second);
+
+        assertThat(granted).as("it was not compared with the first").contains(wide.id());
+    }
+
+    /** Each of them alone may be compared with all the ranges. One attempt may cost 8 million comparisons. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/requests-for-turns-freeze-a-leader.md", withExceptions = AssertionError.class)
+    void manyWideTicketsTogetherCostNoMoreThanAFewAttemptsMay() {
+        List<Attempt> wide = Stream.generate(this::increment).limit(10).toList();
+        wide.forEach(attempt -> queue(attempt, writesOf(attempt, attempt.id().birth() + "/", 10_000)));
+        List<Attempt> readers = queueRanges(400);
+
+        assertThat(10_000 * countQueued(wide) * countQueued(readers)).isLessThanOrEqualTo(32_000_000);
+    }
+
+    private long countQueued(List<Attempt> attempts) {
+        return attempts.stream()
+                .filter(attempt -> turns.requestOf(attempt.id()) > 0)
+                .count();
+    }
+
+    private static List<Claim> writesOf(Attempt attempt, String prefix, int count) {
+        int share = attempt.parts().get(0).share();
+        return IntStream.range(0, count)
+                .mapToObj(i -> new Claim(share, Key.of(prefix + i), Claim.Mode.WRITE))
+                .toList();
+    }
+
+    private List<Attempt> queueRanges(int count) {
+        List<Attempt> readers = Stream.generate(this::increment).limit(count).toList();
+        for (Attempt reader : readers) {
+            var range = new KeyRange(Key.of("y"), Key.of("z"));
+            queue(reader, List.of(new Claim(reader.parts().get(0).share(), range, Claim.Mode.READ)));
+        }
+        return readers;
+    }
+
     private Attempt slow() {
         Attempt attempt = increment();
         queue(attempt, Scope.ONE_GROUP, LIMIT_MICROS, Long.MAX_VALUE);
@@ -282,6 +335,14 @@ class TurnsTest {
     }
 
     private void queue(Attempt attempt, Scope scope, long leaseMicros, long patienceMicros) {
+        queue(attempt, scope, leaseMicros, patienceMicros, Claim.of(attempt));
+    }
+
+    private void queue(Attempt attempt, List<Claim> claims) {
+        queue(attempt, Scope.ONE_GROUP, LEASE_MICROS, Long.MAX_VALUE, claims);
+    }
+
+    private void queue(Attempt attempt, Scope scope, long leaseMicros, long patienceMicros, List<Claim> claims) {
         turns.queue(
                 new Mailbox(1, Mailbox.Kind.LANE, 0),
                 new ToGroup.QueueForTurn(
@@ -295,7 +356,7 @@ class TurnsTest {
                         LIMIT_MICROS,
                         patienceMicros,
                         "",
-                        Claim.of(attempt)));
+                        claims));
         turns.grantReady();
     }
 }
