@@ -8,6 +8,10 @@
  * The run starts with server 0 leading term 1, and entry 1 committed on all founders. Writes are durable at once. Any server
  * may be sent entries, which covers learners.
  *
+ * By default a server that has left still counts among those that have lost data. With FORMER_VOTERS it does not, and any
+ * minority of the present voters may lose theirs too. With DIRECTORY as well, a former voter loses data only once its move has
+ * settled, and every start reads the floor of that time.
+ *
  * The properties: no term has two leaders, and every later leader and every later commit has all committed entries.
  */
 
@@ -53,6 +57,10 @@ typedef Entry {
     byte term;
     byte path;          /* Itself and all entries before it. */
     byte voters;        /* As of this entry. A change takes effect when it is appended. */
+#ifdef FORMER_VOTERS
+    byte change;        /* The entry that set the voters. */
+    byte takers;        /* For such an entry: who has ever held it. A leader knows of no more than these. */
+#endif
     byte commitThen     /* What its leader had committed when it made it. Each append that follows says at least that. */
 }
 Entry entries[ENTRIES + 1];
@@ -91,6 +99,8 @@ Server servers[SERVERS];
 
 byte committedByMaker;  /* The entries that were committed by the leaders who made them. */
 
+byte directorysFloor;
+
 /* Only the properties and the bounds use these. */
 byte chosen, chosenInTerm, termsLed;
 byte amnesiacs;
@@ -110,6 +120,10 @@ inline makeEntry(newVoters) {
     entries[made].term = me.term;
     entries[made].path = entries[me.log].path | ONLY(made);
     entries[made].voters = newVoters;
+#ifdef FORMER_VOTERS
+    entries[made].change = (entries[made].voters == MY_VOTERS -> entries[me.log].change : made);
+    entries[made].takers = ONLY(_pid);
+#endif
     entries[made].commitThen = (me.commit > 0 -> me.commit : entries[me.log].commitThen);
     me.log = made;
     printf("%d makes entry %d, with the voters %d\n", _pid, made, newVoters)
@@ -120,6 +134,9 @@ inline restart() {
     follow(me.term);
     me.rejoining = true;
     me.madeAtStart = made;
+#ifndef OLD_DIRECTORY
+    me.floor = (directorysFloor > me.floor -> directorysFloor : me.floor);
+#endif
 #ifndef LEADER_IGNORES_A_NEW_RUN
     for (i : 0 .. SERVERS - 1) { servers[i].sameRun = servers[i].sameRun & ~ONLY(_pid) }
     i = 0
@@ -162,6 +179,35 @@ inline voteFor(candidate) {
 #define MAY_CHANGE (me.commit > 0 && entries[me.commit].voters == MY_VOTERS)
 #endif
 
+/* A voter goes only if all that stay, or a majority of them and one more, hold the change before. */
+#if defined(FORMER_VOTERS) && !defined(REMOVE_AT_ONCE)
+#define KNOWING(next) (entries[entries[me.log].change].takers & (next))
+#define IS_WIDELY_KNOWN(next) (KNOWING(next) == (next) || SIZE(KNOWING(next)) > SIZE(next) / 2 + 1)
+#else
+#define IS_WIDELY_KNOWN(next) true
+#endif
+
+#ifdef FORMER_VOTERS
+#define MAY_ADD(server) (!HAS(amnesiacs, server))
+#define ARE_FEW_IN(e) (2 * SIZE((amnesiacs | ONLY(_pid)) & entries[e].voters) < SIZE(entries[e].voters))
+#ifdef DIRECTORY
+#define HAS_SETTLED (directorysFloor >= POSITION(entries[chosen].change))
+#else
+#define HAS_SETTLED true
+#endif
+#define MAY_LOSE (ARE_FEW_IN(chosen) && ARE_FEW_IN(made) && (HAS(entries[chosen].voters, _pid) || HAS_SETTLED))
+#else
+#define MAY_ADD(server) true
+#define MAY_LOSE (SIZE(amnesiacs | ONLY(_pid)) <= AT_ONCE)
+#endif
+
+/* A bound: the first leader makes all changes, and commits them, before anybody stands or restarts. */
+#ifdef MOVE_FIRST
+#define IN_TROUBLE (changes == CHANGES && chosen == made || termsLed > ONLY(1))
+#else
+#define IN_TROUBLE true
+#endif
+
 #ifdef READMIT_ON_AN_OLD_ENTRY
 #define FRESH_ENTRIES 255
 #else
@@ -193,7 +239,7 @@ active [SERVERS] proctype Replica() {
 end:
     do
     :: atomic { /* Stand, in any later term, after a poll that is taken to have reached everybody. */
-        me.term < TERMS && me.log > 0 && HAS(MY_VOTERS, _pid) && MAY_BACK(me.log) ->
+        IN_TROUBLE && me.term < TERMS && me.log > 0 && HAS(MY_VOTERS, _pid) && MAY_BACK(me.log) ->
         select (e : me.term + 1 .. TERMS);
         d_step { printf("%d stands\n", _pid); follow(e); me.role = CANDIDATE; me.sameRun = ONLY(SERVERS) - 1; voteFor(me); e = 0 }
     }
@@ -227,7 +273,9 @@ end:
         select (other : 0 .. SERVERS - 1);
         d_step {
             if
-            :: other != _pid && SIZE(MY_VOTERS ^ ONLY(other)) >= FEWEST -> changes++; makeEntry(MY_VOTERS ^ ONLY(other))
+            :: other != _pid && SIZE(MY_VOTERS ^ ONLY(other)) >= FEWEST &&
+                    (HAS(MY_VOTERS, other) -> IS_WIDELY_KNOWN(MY_VOTERS ^ ONLY(other)) : MAY_ADD(other)) ->
+                changes++; makeEntry(MY_VOTERS ^ ONLY(other))
             :: else
             fi;
             other = 0
@@ -241,6 +289,9 @@ end:
             d_step {
                 follow(entries[sent].term);
                 me.log = (HOLDS(me.log, e) -> me.log : e);
+#ifdef FORMER_VOTERS
+                entries[entries[me.log].change].takers = entries[entries[me.log].change].takers | ONLY(_pid);
+#endif
                 printf("%d takes entry %d in term %d\n", _pid, e, me.term);
                 if
                 :: me.rejoining && e < entries[sent].commitThen ->
@@ -302,9 +353,15 @@ end:
         me.madeAtStart = 0;
         amnesiacs = amnesiacs & ~ONLY(_pid)
     }
-    :: d_step { restarts < RESTARTS -> restarts++; restart() }
+#ifdef DIRECTORY
+    :: d_step { /* Tell the directory that a move has settled. */
+        me.role == LEADER && me.commit > 0 && entries[me.commit].voters == MY_VOTERS && POSITION(me.commit) > directorysFloor ->
+        directorysFloor = POSITION(me.commit)
+    }
+#endif
+    :: d_step { IN_TROUBLE && restarts < RESTARTS -> restarts++; restart() }
     :: atomic { /* Restart with an old or empty disk. */
-        restarts < RESTARTS && losses < LOSSES && SIZE(amnesiacs | ONLY(_pid)) <= AT_ONCE ->
+        IN_TROUBLE && restarts < RESTARTS && losses < LOSSES && MAY_LOSE ->
         select (e : 0 .. me.log);
         d_step {
             if

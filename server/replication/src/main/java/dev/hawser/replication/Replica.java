@@ -23,6 +23,17 @@ public interface Replica {
      */
     void moveTowards(List<Integer> voters);
 
+    /**
+     * Says what the directory has on this group, by a version that is no older than this replica's start. A rejoining
+     * replica neither votes nor stands until it has been told, as its disk may be from a time when the group had other
+     * voters. The caller repeats it with later versions.
+     *
+     * @param floor how far the group's log is known to be committed
+     * @param wanted the servers that should be the voters
+     * @param holders the servers that run a replica
+     */
+    void learn(Position floor, List<Integer> wanted, List<Integer> holders);
+
     /** An operator's order to vote again without the proof that nothing was lost. It can lose confirmed commits. */
     void forceRejoin();
 

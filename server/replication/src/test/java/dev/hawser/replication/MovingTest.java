@@ -8,6 +8,7 @@ import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.log.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovingTest {
     private final Cluster cluster = new Cluster(1, 6, 3, 1, ReplicationSettings.tiny()).start();
@@ -98,9 +99,10 @@ class MovingTest {
     @Test
     void newDisksCannotReviveTheGroupBeforeItsMoveHasSettled() {
         setFloorAtTheLeader();
-        replaceThirdWhileFirstIsAway();
+        replaceFirstAndThirdWhileFirstIsAway();
 
         cluster.node(4).crash();
+        cluster.node(5).crash();
         cluster.node(2).restartWith(new MemoryDisk());
         cluster.node(3).restartWith(new MemoryDisk());
         cluster.network().heal();
@@ -111,16 +113,18 @@ class MovingTest {
                 .isFalse();
 
         cluster.node(4).start();
+        cluster.node(5).start();
         cluster.commit(1);
     }
 
     @Test
     void theFloorKeepsOneNewDiskFromRevivingTheGroupWithAnOldOne() {
         MemoryDisk old = cluster.node(2).disk().copy();
-        replaceThirdWhileFirstIsAway();
+        replaceFirstAndThirdWhileFirstIsAway();
         setFloorAtTheLeader();
 
         cluster.node(4).crash();
+        cluster.node(5).crash();
         cluster.node(2).restartWith(old);
         cluster.node(3).restartWith(new MemoryDisk());
         cluster.network().heal();
@@ -128,14 +132,121 @@ class MovingTest {
         assertThat(cluster.node(1).status().leader()).isZero();
 
         cluster.node(4).start();
+        cluster.node(5).start();
         cluster.commit(1);
     }
 
-    private void replaceThirdWhileFirstIsAway() {
+    @Test
+    void theFloorKeepsOldDisksAloneFromRevivingTheGroup() {
+        List<MemoryDisk> old = copiesOfTheFounders();
+        cluster.moveTo(0, List.of(3, 4, 5));
+        setFloorAtTheLeader();
+        cluster.commit(5);
+
+        putBackTheFounders(old);
+
+        assertThat(cluster.leader(0)).isEmpty();
+        cluster.node(4).start();
+        cluster.node(5).start();
+        cluster.commit(1);
+    }
+
+    /** No floor is in reach, as in the directory's own group. The three cannot tell this from a loss of power. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/former-voters-revive-a-group.md", withExceptions = AssertionError.class)
+    void volumesThatAreAllRolledBackDoNotReviveTheGroupThoughNoNewerServerIsInReach() {
+        List<MemoryDisk> old = copiesOfTheFounders();
+        cluster.moveTo(0, List.of(3, 4, 5));
+        cluster.commit(5);
+
+        putBackTheFounders(old);
+
+        assertThat(cluster.leader(0)).isEmpty();
+    }
+
+    @Test
+    void aMoveWaitsForAVoterThatStaysAndIsAway() {
+        cluster.node(1).crash();
+
+        pushTowards(List.of(1, 2, 4));
+
+        assertThat(cluster.awaitLeader().status().voters()).containsExactly(1, 2, 3);
+        cluster.node(1).start();
+        cluster.moveTo(0, List.of(1, 2, 4));
+    }
+
+    @Test
+    void aVoterIsNotRemovedWhileOneThatStaysHasNotHeardOfTheNewcomer() {
+        MemoryDisk second = cluster.node(2).disk().copy();
+        MemoryDisk third = cluster.node(3).disk().copy();
+        cluster.node(1).crash();
+        cluster.moveTo(0, List.of(1, 2, 3, 4));
+
+        pushTowards(List.of(1, 2, 4));
+        assertThat(cluster.awaitLeader().status().voters()).containsExactly(1, 2, 3, 4);
+
+        // Once it has, old copies of one voter and one former voter cannot revive the group with it.
+        cluster.node(1).start();
+        cluster.moveTo(0, List.of(1, 2, 4));
+        cluster.node(1).crash();
+        cluster.commit(5);
+        cluster.node(4).crash();
+        cluster.node(2).restartWith(second);
+        cluster.node(3).restartWith(third);
+        cluster.node(1).start();
+        cluster.runMillis(5_000);
+        assertThat(cluster.leader(0)).isEmpty();
+        cluster.node(4).start();
+        cluster.commit(1);
+    }
+
+    @Test
+    void twoDeadServersOfFiveAreReplaced() {
+        var five = new Cluster(1, 7, 5, 1, ReplicationSettings.tiny()).start();
+        five.node(4).crash();
+        five.node(5).crash();
+
+        five.moveTo(0, List.of(1, 2, 3, 6, 7));
+    }
+
+    @Test
+    void twoEmptyDisksOfFourElectNobody() {
+        cluster.moveTo(0, List.of(1, 2, 3, 4));
+        cluster.runMillis(100);
+
+        cluster.node(1).restartWith(new MemoryDisk());
+        cluster.node(2).restartWith(new MemoryDisk());
+        cluster.runMillis(5_000);
+
+        assertThat(cluster.leader(0)).isEmpty();
+    }
+
+    private void replaceFirstAndThirdWhileFirstIsAway() {
         cluster.network().isolate(1);
         cluster.await("a new leader", () -> cluster.node(2).ledger().isLeading());
-        cluster.moveTo(0, List.of(1, 2, 4));
+        cluster.moveTo(0, List.of(2, 3, 4));
+        cluster.moveTo(0, List.of(2, 4, 5));
         cluster.commit(5);
+    }
+
+    private void pushTowards(List<Integer> voters) {
+        for (int i = 0; i < 50; i++) {
+            cluster.awaitLeader().replica().moveTowards(voters);
+            cluster.commit(1);
+            cluster.runMillis(20);
+        }
+    }
+
+    private List<MemoryDisk> copiesOfTheFounders() {
+        return cluster.founders(0).stream()
+                .map(server -> cluster.node(server).disk().copy())
+                .toList();
+    }
+
+    private void putBackTheFounders(List<MemoryDisk> old) {
+        cluster.nodes().forEach(Node::crash);
+        cluster.founders(0).forEach(server -> cluster.node(server).restartWith(old.get(server - 1)));
+        cluster.runMillis(5_000);
     }
 
     private void setFloorAtTheLeader() {

@@ -218,6 +218,28 @@ class RejoiningTest {
     }
 
     @Test
+    void aGroupThatWasForcedBelowItsFloorTakesAStandInWithoutAnotherForce() {
+        for (int i = 0; i < 3; i++) {
+            cluster.nodes().forEach(Node::restart);
+            cluster.commit(1);
+        }
+        ReplicaStatus settled = cluster.awaitLeader().status();
+        cluster.setFloor(new Position(settled.term(), settled.appliedIndex()));
+        cluster.history(0).giveUp();
+        cluster.nodes().forEach(node -> node.restartWith(new MemoryDisk()));
+        cluster.runMillis(1_000);
+        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.commit(1);
+        cluster.runMillis(200);
+
+        cluster.node(1).restart();
+        cluster.node(2).restart();
+        cluster.node(3).restartWith(new MemoryDisk());
+
+        cluster.commit(1);
+    }
+
+    @Test
     void aReplicaWithCommitsThatAForcedGroupLostStops() {
         cluster.network().isolate(3);
         cluster.commit(10);

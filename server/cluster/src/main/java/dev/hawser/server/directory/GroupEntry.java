@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  *
  * @param founders the first voters, starting with the one that should win the first election
  * @param bornAfter an id born up to this time commits here only with the vote of group 1, as it may have been resolved before the group existed
- * @param floor how far its log was committed when its voters last settled. A replica with an empty disk backs no shorter log, or it
+ * @param floor how far its log was committed when its voters last settled. A replica that has restarted backs no shorter log, or it
  *     could help a server that was away for long to revive the group with the voters that it once had
  * @param move counts the changes of {@code wanted}
  * @param holders the servers that run a replica

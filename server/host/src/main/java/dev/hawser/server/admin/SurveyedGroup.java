@@ -176,7 +176,9 @@ final class SurveyedGroup {
 
         String force = "'hawser force-rejoin --group %d'".formatted(entry.number());
         if (missing.isEmpty()) {
-            return "All its replicas are up, and recover by themselves once they hear each other. If that does not happen"
+            return "All its replicas are up, and recover by themselves once they hear each other"
+                    + (entry.number() == Directory.GROUP ? "" : " and group 0 has a leader")
+                    + ". If that does not happen"
                     + " because most have lost their data, " + force + " starts the group without it";
         } else if (isMajorityRunning()) {
             return "Replicas that have restarted may not vote until they have heard from all the others: start servers "

@@ -40,6 +40,7 @@ final class ReplicaSupervisor {
     private final Consumer<ReplicaStatus> onStatus;
     private final Timer timer;
     private final SingleFlight checking = new SingleFlight();
+    private final SingleFlight reading = new SingleFlight();
     private final SingleFlight settling = new SingleFlight();
     private final Set<Command.EndMove> ending = new HashSet<>();
     private long nextHandOverMicros;
@@ -47,6 +48,7 @@ final class ReplicaSupervisor {
     private long cpuMicrosAtPublishing;
     private long outageId;
     private int handOvers;
+    private boolean hasReadDirectory;
     private boolean stopping;
     private boolean closed;
 
@@ -66,6 +68,9 @@ final class ReplicaSupervisor {
         outageId = loop.random().nextLong();
         nextHandOverMicros = loop.nowMicros();
         timer = loop.every(control.paths().silence().tickMicros(), this::tick);
+        // The directory's own group would wait for itself, so it goes by the newest version that has been heard.
+        hasReadDirectory = group == Directory.GROUP;
+        passOnFloor();
     }
 
     ReplicaReport report(long overdueIndex) {
@@ -147,6 +152,7 @@ final class ReplicaSupervisor {
         if (status.leader() != 0) {
             outageId++;
         }
+        passOnFloor();
         Directory directory = control.copy().latest();
         if (status.role() != Role.LEADER || directory == null) {
             if (!stopping) {
@@ -166,6 +172,20 @@ final class ReplicaSupervisor {
         }
         if (loop.nowMicros() >= nextHandOverMicros) {
             considerHandOver(status, directory.layout(), entry);
+        }
+    }
+
+    /** The server's own copy of the directory may be as old as the replica's files, so the first word is a fresh one. */
+    private void passOnFloor() {
+        Directory directory = control.copy().latest();
+        if (!hasReadDirectory) {
+            reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
+                hasReadDirectory = true;
+                passOnFloor();
+            });
+        } else if (directory != null && !closed) {
+            GroupEntry entry = directory.layout().group(group);
+            replica.learn(entry.floor(), entry.wanted(), entry.holders());
         }
     }
 

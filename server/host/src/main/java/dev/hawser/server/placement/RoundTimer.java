@@ -3,6 +3,7 @@ package dev.hawser.server.placement;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.meters.Meters;
@@ -46,6 +47,11 @@ final class RoundTimer implements StateMachine {
             @Override
             public void moveTowards(List<Integer> voters) {
                 replica.moveTowards(voters);
+            }
+
+            @Override
+            public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {
+                replica.learn(floor, wanted, holders);
             }
 
             @Override

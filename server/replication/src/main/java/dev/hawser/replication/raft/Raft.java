@@ -157,6 +157,11 @@ public final class Raft {
         return members;
     }
 
+    /** Returns the index of the entry that set those members. */
+    public long membersIndex() {
+        return node.getEffectiveMembers().getLogIndex();
+    }
+
     public boolean isChangingMembers() {
         return node.getEffectiveMembers().getLogIndex()
                 != node.getCommittedMembers().getLogIndex();

@@ -18,7 +18,7 @@ import java.util.TreeSet;
  * stood, as a rule in the poll. Then all the other votes were cast after that replica started. An older one could come
  * from a voter that has since stood in a later term, and got a vote there that the replica has forgotten.
  *
- * <p>Even the most complete log may lack a confirmed entry if a majority of the voters has dropped damaged data or
+ * <p>Even the most complete log may lack a confirmed entry if half of the voters have dropped damaged data or
  * started with an empty disk, as they may be the very ones that held it. Then nobody wins until an operator accepts the loss.
  */
 final class Ballots {
@@ -78,8 +78,11 @@ final class Ballots {
     }
 
     /** Returns the voters that are incomplete, if they are enough to have lost a commit, and otherwise nobody. */
-    Set<Integer> incompleteMajority() {
-        return incomplete.size() >= members.majority() ? incomplete : Set.of();
+    Set<Integer> tooManyIncomplete() {
+        // Two of four voters can commit the removal of a third, and then go on alone. So can three of six.
+        int voters = members.voters().size();
+        int enough = voters <= 2 ? voters : (voters + 1) / 2;
+        return incomplete.size() >= enough ? incomplete : Set.of();
     }
 
     Electors electors() {
@@ -101,6 +104,6 @@ final class Ballots {
 
     private boolean isUnanimous() {
         return rejoining.size() + witnesses.size() == members.voters().size()
-                && incompleteMajority().isEmpty();
+                && tooManyIncomplete().isEmpty();
     }
 }

@@ -11,6 +11,7 @@ import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one replica share: who it is, its world, its clock, and whether it may be trusted yet. */
 final class Context {
@@ -25,6 +26,8 @@ final class Context {
 
     private long incarnation;
     private long admittedIndex = Envelope.REJOINING;
+    private @Nullable Position directorysFloor;
+    private boolean acceptsLoss;
     private boolean completing;
     private boolean startedEmpty;
     private long listenedMicros;
@@ -82,6 +85,26 @@ final class Context {
         return replaced;
     }
 
+    void learnFloor(Position floor) {
+        directorysFloor = floor;
+    }
+
+    /** Tells whether the directory has been asked since this replica started, or an operator has waived that. */
+    boolean knowsFloor() {
+        return directorysFloor != null || acceptsLoss;
+    }
+
+    /** Returns where a log must reach for this replica to back it while it rejoins. */
+    Position floor() {
+        Position own = log.state().floor();
+        return directorysFloor == null || acceptsLoss || directorysFloor.isBefore(own) ? own : directorysFloor;
+    }
+
+    /** Returns the latest term that a floor shows the group to have reached. */
+    int floorTerm() {
+        return Math.max(log.state().floor().term(), directorysFloor == null ? 0 : directorysFloor.term());
+    }
+
     /** Notes durably that this replica lacks whatever an earlier disk held, and then runs the step. */
     void startEmpty(Runnable step) {
         startedEmpty = true;
@@ -97,6 +120,7 @@ final class Context {
     void readmit(long index) {
         if (!completing && !log.isIncomplete()) {
             admittedIndex = index;
+            acceptsLoss = false;
         } else if (!completing) {
             // A replica that is seen to have recovered must not be incomplete again after a crash.
             completing = true;
@@ -106,6 +130,7 @@ final class Context {
 
     /** Stops holding the data that was dropped against this replica. It still waits for all the other voters. */
     void acceptLoss() {
+        acceptsLoss = true;
         log.lowerFloor(Position.START);
         log.markComplete(() -> {});
     }

@@ -47,7 +47,7 @@ final class Election {
     }
 
     private static boolean mayBack(Context context, Position last) {
-        return !context.isRejoining() || !last.isBefore(context.log.state().floor());
+        return !context.isRejoining() || (context.knowsFloor() && !last.isBefore(context.floor()));
     }
 
     void heardFrom(int server, long incarnation) {
@@ -237,14 +237,14 @@ final class Election {
     }
 
     private void reportLoss(Ballots round) {
-        if (!round.incompleteMajority().isEmpty() && !hasReportedLoss) {
+        if (!round.tooManyIncomplete().isEmpty() && !hasReportedLoss) {
             hasReportedLoss = true;
             LOG.error(
                     "Group {} stays stopped, because servers {} have dropped damaged data or have empty disks, and so"
                             + " confirmed commits may be lost. Start every server that is down, and see 'When most"
                             + " replicas are damaged' in docs/operations.md.",
                     context.group,
-                    round.incompleteMajority());
+                    round.tooManyIncomplete());
         }
     }
 

@@ -90,7 +90,7 @@ final class Leadership {
                 || !raft.mayAppend()) {
             return;
         }
-        Members next = Moves.next(raft.members(), voters, context.self, this::isFit);
+        Members next = Moves.next(raft.members(), voters, context.self, server -> isFit(server) && durableIndexOf(server) >= raft.membersIndex());
         if (!next.voters().contains(context.self)) {
             next.voters().forEach(this::handOver);
         } else if (!next.equals(raft.members())) {

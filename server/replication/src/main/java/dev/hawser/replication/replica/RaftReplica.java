@@ -259,6 +259,16 @@ final class RaftReplica implements Replica {
     }
 
     @Override
+    public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {
+        if (participant != null && context.isRejoining() && !context.log.isIncomplete() && context.log.state().term() == 0 && floor.index() > 0) {
+            // It started by a directory that was too old to show that the group has had a leader.
+            context.startEmpty(() -> context.learnFloor(floor));
+        } else {
+            context.learnFloor(floor);
+        }
+    }
+
+    @Override
     public void forceRejoin() {
         LOG.warn("Group {} votes again on an operator's order, without proof that it lost nothing.", context.group);
         if (!context.log.isIncomplete()) {

@@ -23,6 +23,7 @@ public final class Cluster {
     private final List<Node> nodes = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
     private final Map<Integer, Position> floors = new TreeMap<>();
+    private final Map<Integer, List<Integer>> wanted = new TreeMap<>();
     private boolean hasKeepAliveLoops;
 
     /** Makes servers 1 to {@code servers}, not started yet, of which the first few found each group. */
@@ -94,6 +95,11 @@ public final class Cluster {
         return floors.getOrDefault(group, history(group).size() == 0 ? Position.START : new Position(0, 1));
     }
 
+    /** Returns the voters that the last move was to. */
+    List<Integer> wanted(int group) {
+        return wanted.getOrDefault(group, founders(group));
+    }
+
     /** Sets the floor of group 0, as the directory does at the end of a move. */
     public void setFloor(Position floor) {
         floors.put(0, floor);
@@ -150,6 +156,7 @@ public final class Cluster {
     }
 
     public void moveTo(int group, List<Integer> voters) {
+        wanted.put(group, voters);
         await(
                 "voters " + voters,
                 () -> leader(group)

@@ -23,6 +23,12 @@ public final class History {
         applied.subList(count, applied.size()).clear();
     }
 
+    /** Accepts the loss of all that was confirmed, and of the terms. */
+    public void giveUp() {
+        applied.clear();
+        leaderByTerm.clear();
+    }
+
     void onApplied(int server, int ordinal, long index, long id) {
         var command = new Applied(index, id);
         if (ordinal == applied.size()) {

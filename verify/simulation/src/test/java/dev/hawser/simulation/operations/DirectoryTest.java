@@ -148,29 +148,25 @@ class DirectoryTest {
 
     @Test
     void emptyDisksDoNotHelpAnAbsenteeReviveAGroupAsItOnceWas() {
-        // While server 1 is down, server 4 takes the place of server 3, whose disk is then replaced.
-        var site = Site.running(3, 1, "", "", "");
-        site.crash(1);
-        site.add(4, "");
-        site.runFor(10);
-        site.admin("drain", Order.forServer(3));
-        site.awaitStatus(status -> site.groupsOn(3).isEmpty());
+        var site = replaceFirstAndThirdWhileFirstIsDown();
         site.crash(3);
         site.wipe(3);
         site.start(3);
         site.create(2, "yard");
 
-        // Server 3 is to take the place of server 1. Before it has heard from a leader, one of the three voters loses
+        // Server 3 is to take the place of server 5. Before it has heard from a leader, one of the three voters loses
         // its disk.
         Runnable mendThird = site.loseRaftMessagesTo(3);
         site.admin("undrain", Order.forServer(3));
-        site.admin("drain", Order.forServer(1));
+        site.admin("drain", Order.forServer(5));
         site.awaitStatus(status -> site.groupsOn(3).size() == 2);
+        Runnable mendSecond = site.loseRaftMessagesTo(2);
         site.crash(2);
         site.wipe(2);
         site.start(2);
         site.runFor(3);
-        Runnable mendFourth = site.isolate(4);
+        List<Runnable> mendNewcomers = List.of(site.isolate(4), site.isolate(5));
+        mendSecond.run();
         mendThird.run();
 
         // Servers 1 to 3 are all the voters that server 1 knows of, and it has the longest log among them.
@@ -178,23 +174,18 @@ class DirectoryTest {
         site.runFor(5);
         assertThat(List.of(1, 2, 3)).allMatch(server -> site.groupsLedBy(server) == 0, "leads no group");
 
-        mendFourth.run();
+        mendNewcomers.forEach(Runnable::run);
         assertThat(site.settle().problems()).isEmpty();
         assertThat(site.list(3)).containsExactly("yard");
     }
 
     @Test
     void emptyDisksThatHearOnlyFromTheAbsenteeDoNotHelpItEither() {
-        var site = Site.running(3, 1, "", "", "");
-        site.crash(1);
-        site.add(4, "");
-        site.runFor(10);
-        site.admin("drain", Order.forServer(3));
-        site.awaitStatus(status -> site.groupsOn(3).isEmpty());
+        var site = replaceFirstAndThirdWhileFirstIsDown();
         site.create(2, "yard");
 
-        // Of the voters 1, 2 and 4, only server 2 loses its disk. The only directory around is from before the move.
-        site.crash(2, 3, 4);
+        // Of the voters 2, 4 and 5, only server 2 loses its disk. The only directory around is from before the moves.
+        site.crash(2, 3, 4, 5);
         site.wipe(2);
         site.wipe(3);
         List.of(1, 2, 3).forEach(site::start);
@@ -202,8 +193,22 @@ class DirectoryTest {
         assertThat(List.of(1, 2, 3)).allMatch(server -> site.groupsLedBy(server) == 0, "leads no group");
 
         site.start(4);
+        site.start(5);
         assertThat(site.settle().problems()).isEmpty();
         assertThat(site.list(3)).containsExactly("yard");
+    }
+
+    private static Site replaceFirstAndThirdWhileFirstIsDown() {
+        var site = Site.running(3, 1, "", "", "");
+        site.crash(1);
+        site.add(4, "");
+        site.add(5, "");
+        site.runFor(10);
+        for (int server : List.of(1, 3)) {
+            site.admin("drain", Order.forServer(server));
+            site.awaitStatus(status -> site.groupsOn(server).isEmpty());
+        }
+        return site;
     }
 
     @Test

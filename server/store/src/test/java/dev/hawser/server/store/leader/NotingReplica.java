@@ -21,6 +21,9 @@ final class NotingReplica implements Replica {
     public void moveTowards(List<Integer> voters) {}
 
     @Override
+    public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {}
+
+    @Override
     public void forceRejoin() {}
 
     @Override
