@@ -37,7 +37,9 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
         FETCH,
         PIECE,
         SPOILED,
-        REPLACED
+        REPLACED,
+        INQUIRY,
+        HOLDING
     }
 
     public boolean rejoining() {
@@ -79,6 +81,10 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
         } else if (message instanceof Message.Replaced replaced) {
             out.writeEnum(Kind.REPLACED).writeLong(replaced.incarnation());
+        } else if (message instanceof Message.Inquiry) {
+            out.writeEnum(Kind.INQUIRY);
+        } else if (message instanceof Message.Holding holding) {
+            out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()).writeBoolean(holding.hasLog());
         } else if (message instanceof Message.Offer offer) {
             writeBeat(offer.beat(), out.writeEnum(Kind.OFFER));
             offer.last().write(out);
@@ -130,6 +136,8 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
             case REPLACED -> new Message.Replaced(in.readLong());
+            case INQUIRY -> new Message.Inquiry();
+            case HOLDING -> new Message.Holding(in.readBoolean(), in.readBoolean());
             case OFFER ->
                 new Message.Offer(
                         readBeat(in), Position.read(in), Terms.read(in), in.readVarint(), Position.readIndex(in));

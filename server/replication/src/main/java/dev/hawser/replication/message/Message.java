@@ -53,6 +53,12 @@ public sealed interface Message {
     /** Tells an incarnation that the log has admitted a later one of its server, so that it must rejoin. */
     record Replaced(long incarnation) implements Message {}
 
+    /** Asks a replica what it holds, before an operator's force passes over it. */
+    record Inquiry() implements Message {}
+
+    /** Answers an {@link Inquiry}, also while the replica is still reading its checkpoint. */
+    record Holding(boolean isStarting, boolean hasLog) implements Message {}
+
     /** Takes the place of an {@link Append} when the entries that a follower needs are gone. */
     record Offer(Beat beat, Position last, Terms terms, long sizeBytes, long commitIndex) implements Message {}
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What the library asks its caller for: an executor, a clock, a transport, a store and a state machine. The library
@@ -36,6 +37,7 @@ final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMa
 
     private final HeapLog heap;
     private final GroupLog disk;
+    private final Supplier<Operation> opening;
     private final List<Sent> outbox = new ArrayList<>();
     private final ArrayDeque<Runnable> submitted = new ArrayDeque<>();
     private final List<Timer> timers = new ArrayList<>();
@@ -43,13 +45,13 @@ final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMa
     private long timerMillis;
     private long clockMillis;
     private long commitIndex;
-    private Operation opening = new Operation.Noop();
 
     record Sent(int to, RaftMessage message) {}
 
     private record Timer(long dueMillis, Runnable task) {}
 
-    Ports(HeapLog heap, GroupLog disk, long clockMillis) {
+    Ports(HeapLog heap, GroupLog disk, long clockMillis, Supplier<Operation> opening) {
+        this.opening = opening;
         this.heap = heap;
         this.disk = disk;
         this.clockMillis = clockMillis;
@@ -62,10 +64,6 @@ final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMa
     /** Returns the last command or no-op that the library has committed. */
     long commitIndex() {
         return commitIndex;
-    }
-
-    void openWith(Operation operation) {
-        opening = operation;
     }
 
     void advance(long timersByMillis, long clockByMillis) {
@@ -146,7 +144,7 @@ final class Ports implements RaftNodeExecutor, InstantSource, Transport, StateMa
 
     @Override
     public Object getNewTermOperation() {
-        return Model.pack(opening);
+        return Model.pack(opening.get());
     }
 
     @Override

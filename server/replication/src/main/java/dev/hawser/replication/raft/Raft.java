@@ -50,6 +50,7 @@ public final class Raft {
     private @Nullable RaftGroupMembers membersSource;
     private Members members;
     private long earlierCommitIndex;
+    private Operation opening = new Operation.Noop();
     private CompletableFuture<?> handover = CompletableFuture.completedFuture(null);
 
     /** A leader's wish to send a follower the entries after one position and up to an index. There may be none. */
@@ -68,25 +69,23 @@ public final class Raft {
     }
 
     /**
-     * Starts a follower, or a sole founder, which leads at once.
+     * Starts a follower. A sole founder leads only after a {@link #restart} that lets it.
      *
      * @param base what the entries follow: a checkpoint, or the founding of the group
-     * @param mayLeadAlone whether a sole founder may take itself for the whole group
      */
     public Raft(
             int self,
             CheckpointHeader base,
             List<Entry> entries,
             GroupLog disk,
-            ReplicationSettings settings,
-            boolean mayLeadAlone) {
+            ReplicationSettings settings) {
         this.self = self;
         this.group = base.group();
         this.disk = disk;
         this.settings = settings;
         members = base.members();
         log = new HeapLog(base, entries, 2 * settings.checkpointEntries() + entries.size());
-        start(base, mayLeadAlone);
+        start(base, false);
     }
 
     private void start(CheckpointHeader from, boolean mayLeadAlone) {
@@ -98,7 +97,7 @@ public final class Raft {
         RaftConfig config = Nodes.config(settings, index, log.capacity());
         earlierCommitIndex = Math.max(earlierCommitIndex, index);
         handover = CompletableFuture.completedFuture(null);
-        ports = new Ports(log, disk, loyaltyMillis(config));
+        ports = new Ports(log, disk, loyaltyMillis(config), () -> opening);
         node = Nodes.build(self, initial, from, disk.state(), log.entriesAfter(index), config, ports);
         node.start().join();
     }
@@ -278,7 +277,7 @@ public final class Raft {
 
     /** Sets the first entry of the term that this node may be about to win. */
     public void openWith(Operation operation) {
-        ports.openWith(operation);
+        opening = operation;
     }
 
     public void onVote(int voter, Ballot ballot, Message.Vote vote) {

@@ -28,6 +28,7 @@ final class Context {
     private long admittedIndex = Envelope.REJOINING;
     private @Nullable Position directorysFloor;
     private boolean acceptsLoss;
+    private boolean foundedAnew;
     private boolean completing;
     private boolean startedEmpty;
     private long listenedMicros;
@@ -132,7 +133,18 @@ final class Context {
     void acceptLoss() {
         acceptsLoss = true;
         log.lowerFloor(Position.START);
-        log.markComplete(() -> {});
+        if (log.isIncomplete()) {
+            log.markComplete(() -> {});
+        }
+    }
+
+    void noteFoundedAnew() {
+        foundedAnew = true;
+    }
+
+    /** Tells whether an empty log's members are not the group's founders, so that its first entry must name them. */
+    boolean isFoundedAnew() {
+        return foundedAnew;
     }
 
     void force() {

@@ -39,14 +39,7 @@ final class Election {
         this.raft = raft;
     }
 
-    /** Tells whether a replica with these members and this log may become the leader. */
-    static boolean mayStand(Context context, Members members, Position last) {
-        return members.voters().contains(context.self)
-                && mayBack(context, last)
-                && !(members.isSoleVoter(context.self) && context.log.isIncomplete());
-    }
-
-    private static boolean mayBack(Context context, Position last) {
+    private boolean mayBack(Position last) {
         return !context.isRejoining() || (context.knowsFloor() && !last.isBefore(context.floor()));
     }
 
@@ -105,11 +98,11 @@ final class Election {
         if (raft.isLeader() || votesBeingSynced > 0 || context.listenedMicros() < deadlineMicros || !mayStand()) {
             return;
         }
+        // A sole voter wins without any message.
+        prepareOpening(Electors.NONE);
         if (raft.knowsNoMembers()) {
             raft.restart(raft.term(), true);
         }
-        // A sole voter wins without any message.
-        prepareOpening(Electors.NONE);
         raft.runDueTimers();
     }
 
@@ -143,7 +136,7 @@ final class Election {
         int term = isPoll ? envelope.term() + 1 : envelope.term();
         // The library repeats a vote without looking at the log again, but a candidate may since have lost its own.
         boolean hasVoted = term == raft.term() && context.log.state().votedFor() != 0;
-        if (hasVoted || !mayBack(context, request.last()) || (isPoll && outranks(candidate, request.last()))) {
+        if (hasVoted || !mayBack(request.last()) || (isPoll && outranks(candidate, request.last()))) {
             context.send(candidate, new Message.Alive());
             return;
         }
@@ -192,6 +185,10 @@ final class Election {
 
     /** The entry that opens a term admits its leader, if need be, and the rejoining replicas that elected it. */
     private void prepareOpening(Electors electors) {
+        if (context.isFoundedAnew() && raft.log().last().index() == 0) {
+            raft.openWith(raft.members());
+            return;
+        }
         Set<Integer> servers = new TreeSet<>(electors.rejoining().keySet());
         if (!context.isAdmitted()) {
             servers.add(context.self);
@@ -200,7 +197,10 @@ final class Election {
     }
 
     private boolean mayStand() {
-        return mayStand(context, raft.members(), raft.log().last())
+        Members members = raft.members();
+        return members.voters().contains(context.self)
+                && mayBack(raft.log().last())
+                && !(members.isSoleVoter(context.self) && context.log.isIncomplete())
                 && raft.log().room() > 0;
     }
 

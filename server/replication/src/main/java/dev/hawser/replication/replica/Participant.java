@@ -47,11 +47,7 @@ final class Participant implements Raft.Sender {
         this.context = context;
         this.receiver = receiver;
         player = new LogPlayer(context, machine, base.header(), this::sendCommitNotices);
-        Position last = entries.isEmpty()
-                ? base.header().last()
-                : entries.get(entries.size() - 1).position();
-        boolean mayLeadAlone = Election.mayStand(context, base.header().members(), last);
-        raft = new Raft(context.self, base.header(), entries, context.log, context.settings, mayLeadAlone);
+        raft = new Raft(context.self, base.header(), entries, context.log, context.settings);
         handedIndex = base.index();
         tickedAtMicros = context.listenedMicros();
         election = new Election(context, raft);
@@ -66,6 +62,11 @@ final class Participant implements Raft.Sender {
 
     Position last() {
         return raft.log().last();
+    }
+
+    /** Returns the voters by the newest entry. */
+    List<Integer> voters() {
+        return raft.members().voters();
     }
 
     boolean holds(Position position) {

@@ -13,6 +13,7 @@ import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message;
 import dev.hawser.replication.world.Mailbox;
 import java.io.IOException;
 import java.util.List;
@@ -30,15 +31,13 @@ import org.slf4j.LoggerFactory;
 final class RaftReplica implements Replica {
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
 
-    /** How many election timeouts a forced replica that has dropped data waits for all the other voters. */
-    private static final int UNANIMOUS_ELECTION_TIMEOUTS = 10;
-
     private final Context context;
     private final StateMachine machine;
     private final CheckpointFiles files;
     private final Runnable onDiscarded;
     private final CheckpointReceiver receiver;
     private final KeepAlive keepAlive;
+    private final Force force;
     private @Nullable Participant participant;
     private @Nullable Timer ticks;
 
@@ -57,6 +56,7 @@ final class RaftReplica implements Replica {
         this.onDiscarded = onDiscarded;
         this.receiver = new CheckpointReceiver(context, files, machine, this::onDownloaded);
         this.keepAlive = new KeepAlive(context);
+        this.force = new Force(context);
     }
 
     KeepAlive keepAlive() {
@@ -187,7 +187,15 @@ final class RaftReplica implements Replica {
     private void receive(int from, byte[] bytes) {
         Envelope envelope = Envelope.decode(bytes);
         context.step(() -> {
-            if (participant != null && from != context.self && !context.disk.hasFailed()) {
+            if (from == context.self || context.disk.hasFailed()) {
+                return;
+            }
+            if (envelope.message() instanceof Message.Inquiry) {
+                boolean hasLog = participant != null && participant.last().index() > 0;
+                context.send(from, new Message.Holding(participant == null, hasLog));
+            } else if (envelope.message() instanceof Message.Holding holding) {
+                force.onAnswer(holding);
+            } else if (participant != null) {
                 participant.receive(from, envelope);
             }
         });
@@ -201,6 +209,20 @@ final class RaftReplica implements Replica {
             participant.tick();
             keepAlive.leave(participant.signsOfLife());
             makeRoom(participant);
+            foundAnew(participant, force.tick(participant));
+        } else {
+            force.tickWhileStarting();
+        }
+    }
+
+    /** Gives a replica without any log other founders, if there are any. Its first leader will log them. */
+    private void foundAnew(Participant current, List<Integer> voters) {
+        if (!voters.isEmpty()) {
+            LOG.warn("No running replica of group {} has any data. It starts empty, on servers {}.", context.group, voters);
+            founders = new Members(voters, List.of());
+            context.noteFoundedAnew();
+            current.retire();
+            participate(founding(), List.of());
         }
     }
 
@@ -260,6 +282,7 @@ final class RaftReplica implements Replica {
 
     @Override
     public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {
+        force.learn(wanted, holders);
         if (participant != null && context.isRejoining() && !context.log.isIncomplete() && context.log.state().term() == 0 && floor.index() > 0) {
             // It started by a directory that was too old to show that the group has had a leader.
             context.startEmpty(() -> context.learnFloor(floor));
@@ -271,20 +294,7 @@ final class RaftReplica implements Replica {
     @Override
     public void forceRejoin() {
         LOG.warn("Group {} votes again on an operator's order, without proof that it lost nothing.", context.group);
-        if (!context.log.isIncomplete()) {
-            context.force();
-            return;
-        }
-        // If damaged replicas voted at once, they could outvote one that has lost nothing. So the election in which
-        // all take part, and the most complete log wins, gets its chance first.
-        context.acceptLoss();
-        context.loop.schedule(
-                UNANIMOUS_ELECTION_TIMEOUTS * context.settings.electionTimeoutMicros(),
-                () -> context.step(() -> {
-                    if (status().leader() == 0) {
-                        context.force();
-                    }
-                }));
+        force.order();
     }
 
     @Override

@@ -43,6 +43,8 @@ class DecoderFuzzerTest {
                 new Message.TakeOver(POSITION),
                 new Message.Readmit(-7, 9),
                 new Message.Replaced(-7),
+                new Message.Inquiry(),
+                new Message.Holding(true, false),
                 new Message.Offer(
                         new Message.Beat(1, POSITION, 9, 5, true), POSITION, Terms.NONE.after(POSITION), 100, 12),
                 new Message.Fetch(9, 50, 10),

@@ -1,0 +1,115 @@
+package dev.hawser.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.replication.harness.Cluster;
+import dev.hawser.replication.harness.MemoryDisk;
+import dev.hawser.replication.harness.Node;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A force starts its group, and loses no more than it must. The history fails a story that loses a command. */
+class ForcingTest {
+    @Test
+    void aForcedGroupWaitsForASoundReplicaThatIsReadingItsCheckpoint() {
+        Cluster cluster = startTwoDamagedBesideASlowOne();
+
+        force(cluster.nodes());
+        cluster.runMillis(8_000);
+
+        cluster.commit(1);
+    }
+
+    @Test
+    void aSecondForceDoesNotEndThatWait() {
+        Cluster cluster = startTwoDamagedBesideASlowOne();
+
+        force(cluster.nodes());
+        cluster.runMillis(1_000);
+        force(cluster.nodes());
+        cluster.runMillis(7_000);
+
+        cluster.commit(1);
+    }
+
+    @Test
+    void staleReplicasWaitForOneThatIsReadingItsCheckpointToo() {
+        var cluster = Cluster.of(3);
+        List<MemoryDisk> old = List.of(cluster.node(1).disk().copy(), cluster.node(2).disk().copy());
+        cluster.commit(300);
+        cluster.runMillis(100);
+        cluster.node(1).restartWith(old.get(0));
+        cluster.node(2).restartWith(old.get(1));
+        cluster.node(3).restart();
+        cluster.node(3).backgroundLoop().pauseFor(8_000_000);
+        cluster.runMillis(1_000);
+
+        force(cluster.nodes());
+        cluster.runMillis(8_000);
+
+        cluster.commit(1);
+    }
+
+    @Test
+    void aGroupThatHasLeftItsFoundersStartsFromEmptyDisks() {
+        startFromEmptyDisks(new Cluster(1, 6, 3, 1, ReplicationSettings.tiny()).start(), List.of(4, 5, 6));
+    }
+
+    @Test
+    void soDoesAGroupWithOneReplica() {
+        startFromEmptyDisks(new Cluster(1, 2, 1, 1, ReplicationSettings.tiny()).start(), List.of(2));
+    }
+
+    @Test
+    void emptyReplicasDoNotFoundAGroupAnewBesideOneThatHasItsLog() {
+        var cluster = new Cluster(1, 6, 3, 1, ReplicationSettings.tiny()).start();
+        cluster.moveTo(0, List.of(4, 5, 6));
+        cluster.commit(300);
+        cluster.runMillis(100);
+        cluster.nodes().forEach(Node::crash);
+        cluster.node(4).restartWith(new MemoryDisk());
+        cluster.node(5).restartWith(new MemoryDisk());
+        cluster.node(6).start();
+        cluster.node(6).backgroundLoop().pauseFor(8_000_000);
+        cluster.runMillis(1_000);
+
+        force(cluster.nodes().subList(3, 6));
+        cluster.runMillis(8_000);
+
+        cluster.commit(1);
+    }
+
+    private static void startFromEmptyDisks(Cluster cluster, List<Integer> voters) {
+        cluster.moveTo(0, voters);
+        List<Node> holders = voters.stream().map(cluster::node).toList();
+        cluster.nodes().forEach(Node::crash);
+        holders.forEach(node -> node.restartWith(new MemoryDisk()));
+        cluster.history(0).giveUp();
+        cluster.runMillis(1_000);
+
+        force(holders);
+        cluster.commit(5);
+        cluster.runMillis(200);
+        holders.forEach(Node::restart);
+
+        cluster.commit(300);
+        assertThat(cluster.awaitLeader().status().voters()).isEqualTo(voters);
+    }
+
+    private static Cluster startTwoDamagedBesideASlowOne() {
+        var cluster = Cluster.of(3);
+        cluster.commit(300);
+        cluster.runMillis(100);
+        for (Node node : List.of(cluster.node(1), cluster.node(2))) {
+            node.disk().flipBit(node.disk().namesLike(".*\\.checkpoint").get(0), 1_000);
+        }
+        cluster.nodes().forEach(Node::restart);
+        cluster.node(3).backgroundLoop().pauseFor(8_000_000);
+        cluster.runMillis(1_000);
+        return cluster;
+    }
+
+    private static void force(List<Node> nodes) {
+        nodes.forEach(node -> node.replica().forceRejoin());
+    }
+}
