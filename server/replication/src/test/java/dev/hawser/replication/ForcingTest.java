@@ -35,7 +35,8 @@ class ForcingTest {
     @Test
     void staleReplicasWaitForOneThatIsReadingItsCheckpointToo() {
         var cluster = Cluster.of(3);
-        List<MemoryDisk> old = List.of(cluster.node(1).disk().copy(), cluster.node(2).disk().copy());
+        List<MemoryDisk> old =
+                List.of(cluster.node(1).disk().copy(), cluster.node(2).disk().copy());
         cluster.commit(300);
         cluster.runMillis(100);
         cluster.node(1).restartWith(old.get(0));

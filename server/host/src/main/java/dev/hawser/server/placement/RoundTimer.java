@@ -3,7 +3,6 @@ package dev.hawser.server.placement;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
-import dev.hawser.replication.log.Position;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.meters.Meters;

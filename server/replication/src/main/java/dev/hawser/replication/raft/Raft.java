@@ -73,12 +73,7 @@ public final class Raft {
      *
      * @param base what the entries follow: a checkpoint, or the founding of the group
      */
-    public Raft(
-            int self,
-            CheckpointHeader base,
-            List<Entry> entries,
-            GroupLog disk,
-            ReplicationSettings settings) {
+    public Raft(int self, CheckpointHeader base, List<Entry> entries, GroupLog disk, ReplicationSettings settings) {
         this.self = self;
         this.group = base.group();
         this.disk = disk;

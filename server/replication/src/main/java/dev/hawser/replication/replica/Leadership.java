@@ -90,7 +90,11 @@ final class Leadership {
                 || !raft.mayAppend()) {
             return;
         }
-        Members next = Moves.next(raft.members(), voters, context.self, server -> isFit(server) && durableIndexOf(server) >= raft.membersIndex());
+        Members next = Moves.next(
+                raft.members(),
+                voters,
+                context.self,
+                server -> isFit(server) && durableIndexOf(server) >= raft.membersIndex());
         if (!next.voters().contains(context.self)) {
             next.voters().forEach(this::handOver);
         } else if (!next.equals(raft.members())) {

@@ -30,7 +30,8 @@ final class Moves {
                 return current.withLearner(server);
             }
         }
-        // One voter comes, and then one goes. None comes unless the other could go, as four voters are the frailer group.
+        // One voter comes, and then one goes. None comes unless the other could go, as four voters are the frailer
+        // group.
         if (current.voters().size() > wanted.size()) {
             return removal(current, wanted, leader, isFit).orElse(current);
         }

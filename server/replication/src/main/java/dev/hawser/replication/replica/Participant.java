@@ -145,7 +145,8 @@ final class Participant implements Raft.Sender {
         if (leadership != null) {
             leadership.tick();
         } else if (!context.isAdmitted() && !raft.isLeader() && raft.term() < context.floorTerm()) {
-            // If the group is forced to go on from a shorter log, it then does so in a later term, and so passes the floor.
+            // If the group is forced to go on from a shorter log, it then does so in a later term, and so passes the
+            // floor.
             raft.restart(context.floorTerm(), false);
         } else {
             election.tick();

@@ -218,7 +218,10 @@ final class RaftReplica implements Replica {
     /** Gives a replica without any log other founders, if there are any. Its first leader will log them. */
     private void foundAnew(Participant current, List<Integer> voters) {
         if (!voters.isEmpty()) {
-            LOG.warn("No running replica of group {} has any data. It starts empty, on servers {}.", context.group, voters);
+            LOG.warn(
+                    "No running replica of group {} has any data. It starts empty, on servers {}.",
+                    context.group,
+                    voters);
             founders = new Members(voters, List.of());
             context.noteFoundedAnew();
             current.retire();
@@ -283,7 +286,11 @@ final class RaftReplica implements Replica {
     @Override
     public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {
         force.learn(wanted, holders);
-        if (participant != null && context.isRejoining() && !context.log.isIncomplete() && context.log.state().term() == 0 && floor.index() > 0) {
+        if (participant != null
+                && context.isRejoining()
+                && !context.log.isIncomplete()
+                && context.log.state().term() == 0
+                && floor.index() > 0) {
             // It started by a directory that was too old to show that the group has had a leader.
             context.startEmpty(() -> context.learnFloor(floor));
         } else {

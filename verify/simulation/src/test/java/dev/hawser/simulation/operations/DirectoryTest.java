@@ -204,10 +204,11 @@ class DirectoryTest {
         site.add(4, "");
         site.add(5, "");
         site.runFor(10);
-        for (int server : List.of(1, 3)) {
-            site.admin("drain", Order.forServer(server));
-            site.awaitStatus(status -> site.groupsOn(server).isEmpty());
-        }
+        site.admin("drain", Order.forServer(1));
+        site.awaitStatus(status -> status.groups().stream()
+                .noneMatch(group -> group.moving() || group.wanted().contains(1)));
+        site.admin("drain", Order.forServer(3));
+        site.awaitStatus(status -> site.groupsOn(3).isEmpty());
         return site;
     }
 
