@@ -37,6 +37,7 @@ final class ReplicaSupervisor {
     private final Loop loop;
     private final GroupService service;
     private final Replica replica;
+    private final RoundTimer rounds;
     private final Consumer<ReplicaStatus> onStatus;
     private final Timer timer;
     private final SingleFlight checking = new SingleFlight();
@@ -58,12 +59,14 @@ final class ReplicaSupervisor {
             Loop loop,
             GroupService service,
             Replica replica,
+            RoundTimer rounds,
             Consumer<ReplicaStatus> onStatus) {
         this.control = control;
         this.group = group;
         this.loop = loop;
         this.service = service;
         this.replica = replica;
+        this.rounds = rounds;
         this.onStatus = onStatus;
         outageId = loop.random().nextLong();
         nextHandOverMicros = loop.nowMicros();
@@ -168,7 +171,7 @@ final class ReplicaSupervisor {
         GroupEntry entry = directory.layout().group(group);
         if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
-            checking.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), this::step);
+            checking.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> step(fresh, status.term()));
         }
         if (loop.nowMicros() >= nextHandOverMicros) {
             considerHandOver(status, directory.layout(), entry);
@@ -197,19 +200,32 @@ final class ReplicaSupervisor {
         }
     }
 
-    private void step(Directory fresh) {
+    /** The directory is fresh only for the term in which it was asked for, as another leader may have ended a later move since. */
+    private void step(Directory fresh, int term) {
         ReplicaStatus status = replica.status();
-        if (closed || status.role() != Role.LEADER) {
+        if (!leads(status, term)) {
             return;
         }
         GroupEntry entry = fresh.layout().group(group);
         if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
         } else if (!entry.led() || entry.isMoving()) {
+            // A leader that has been deposed may not know it, and its old voters may be the ones that are wanted again.
+            rounds.proveLead(replica, () -> settle(entry, term));
+        }
+    }
+
+    private void settle(GroupEntry entry, int term) {
+        ReplicaStatus status = replica.status();
+        if (leads(status, term) && hasWantedVoters(status, entry)) {
             // A leader has applied the entry that opened its term, so the last that it has applied is of that term.
             var settle = new Command.Settle(group, entry.move(), new Position(status.term(), status.appliedIndex()));
             settling.run(answer -> control.loop().execute(() -> control.client().submit(settle, answer.on(loop))));
         }
+    }
+
+    private boolean leads(ReplicaStatus status, int term) {
+        return !closed && status.role() == Role.LEADER && status.term() == term;
     }
 
     private void considerHandOver(ReplicaStatus status, Layout layout, GroupEntry entry) {

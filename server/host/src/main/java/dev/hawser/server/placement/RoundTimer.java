@@ -1,5 +1,6 @@
 package dev.hawser.server.placement;
 
+import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
@@ -13,12 +14,15 @@ import java.util.Queue;
 /**
  * Stands between a service and its replica, and times each command from its proposal until it is applied. A leader
  * applies exactly what it proposes, in order, so a queue of times is enough. It belongs to the replica's loop.
+ *
+ * <p>The supervisor's empty commands, which prove that a leader still leads, go through here too. The service never sees them.
  */
 final class RoundTimer implements StateMachine {
     private final StateMachine machine;
     private final Loop loop;
     private final Meters meters;
     private final Queue<Long> proposedAtMicros = new ArrayDeque<>();
+    private @Nullable Runnable onProof;
     private boolean leading;
 
     RoundTimer(StateMachine machine, Loop loop, Meters meters) {
@@ -80,8 +84,23 @@ final class RoundTimer implements StateMachine {
         };
     }
 
+    /** Runs the step once a majority has followed this leader since the call. It does nothing while an earlier step waits. */
+    void proveLead(Replica replica, Runnable step) {
+        if (leading && onProof == null) {
+            onProof = step;
+            replica.propose(new byte[0]);
+        }
+    }
+
     @Override
     public void apply(long index, byte[] command) {
+        if (command.length == 0) {
+            if (onProof != null) {
+                loop.execute(onProof);
+                onProof = null;
+            }
+            return;
+        }
         Long startMicros = proposedAtMicros.poll();
         if (startMicros != null) {
             meters.time(Meters.Timing.REPLICATION_ROUND, loop.nowMicros() - startMicros);
@@ -118,6 +137,7 @@ final class RoundTimer implements StateMachine {
     @Override
     public void onFollow() {
         leading = false;
+        onProof = null;
         proposedAtMicros.clear();
         machine.onFollow();
     }
