@@ -33,6 +33,7 @@ import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.LocalReplicas;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaReport;
@@ -58,12 +59,16 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code control}: heartbeats, the copy of the directory, group 0's replica, placement and operators' commands;
  *   <li>{@code store-N}: the other groups' replicas, with {@code disk-log} and {@code disk-checkpoints} behind them;
  *   <li>{@code hub} and {@code lane-N}: the gateway;
- *   <li>{@code disk-chores}: saving the directory, and whatever else is slow and rare.
+ *   <li>{@code disk-chores}: saving the directory and the clock;
+ *   <li>{@code chores}: whatever else is slow and rare. It never touches the disk, so operators are answered while that hangs.
  * </ul>
  */
 public final class Server {
     /** The name of the loop that writes the log, and sends the acknowledgements that wait for it. */
     public static final String LOG_LOOP = "disk-log";
+
+    /** The name of the loop for slow work that needs neither the disk nor the network. */
+    public static final String CHORES_LOOP = "chores";
 
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
@@ -79,6 +84,7 @@ public final class Server {
     private final Witnesses witnesses;
     private final Deletions deletions;
     private final Placer placer;
+    private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
     private final List<Loop> lanes;
     private final @Nullable LocalReplicas replicas;
@@ -99,14 +105,15 @@ public final class Server {
         heap = new Heap(
                 settings.heapBytes(), self.gateway(), settings.replication().heapBytesPerReplica());
         loop = world.loop("control");
-        Loop chores = diskWatch.watch(world.loop("disk-chores"));
+        Loop diskChores = diskWatch.watch(world.loop("disk-chores"));
+        Loop chores = world.loop(CHORES_LOOP);
         clock = new ClusterClock(loop::nowMicros);
-        clockFile = new ClockFile(world.disk(), chores);
+        clockFile = new ClockFile(world.disk(), diskChores);
         clock.witness(clockFile.load());
         paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
 
-        var copy = new DirectoryCopy(self.id(), loop, chores, DirectoryFile.labellingFor(self.id(), world.disk()));
+        var copy = new DirectoryCopy(self.id(), loop, diskChores, DirectoryFile.labellingFor(self.id(), world.disk()));
         control = new Control(
                 self.id(),
                 loop,
@@ -118,6 +125,7 @@ public final class Server {
                 loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         placer = new Placer(control, courier, chores, settings.balance(), world::threadCpuMicros);
+        keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
         catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey), deletions);
@@ -253,6 +261,7 @@ public final class Server {
                 paths,
                 control.slowLeaders(),
                 placer,
+                keepingUp,
                 heartbeats,
                 control.client(),
                 deletions,
@@ -280,6 +289,9 @@ public final class Server {
         }
         witnesses.tick();
         reconcile();
+        if (replicas != null) {
+            keepingUp.tick(replicas.statuses());
+        }
         if (gateway != null) {
             gateway.hear(catalog.gatewayLoads());
         }
@@ -290,7 +302,7 @@ public final class Server {
                 && isDiskWorking()
                 && directory != null
                 && membership.isMember()
-                && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout()))
+                && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout(), keepingUp))
                 && (gateway == null || gateway.isReady());
     }
 

@@ -8,6 +8,7 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.SlowLeaders;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ record ServerMailbox(
         Paths paths,
         SlowLeaders slowLeaders,
         Placer placer,
+        KeepingUp keepingUp,
         Heartbeats heartbeats,
         DirectoryClient client,
         Deletions deletions,
@@ -36,6 +38,10 @@ record ServerMailbox(
             heartbeats.onOtherHistory(from, other);
         } else if (message instanceof ToServer.Loaded loaded) {
             placer.onLoad(loaded.load());
+        } else if (message instanceof ToServer.AskCommitted ask) {
+            keepingUp.onAsk(from, ask);
+        } else if (message instanceof ToServer.Committed committed) {
+            keepingUp.onAnswer(committed);
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
         } else if (message instanceof ToServer.Gaps gaps) {

@@ -157,6 +157,22 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Asks a server how far the groups that it leads have committed. */
+    record AskCommitted(long request) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(52).writeVarint(request);
+        }
+    }
+
+    /** Answers {@code AskCommitted}, for one group. */
+    record Committed(long request, int group, long index) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(53).writeVarint(request).writeVarint(group).writeVarint(index);
+        }
+    }
+
     /** Answers {@code ToGroup.Delete}. */
     record Dropped(int share) implements ToServer {
         @Override
@@ -224,6 +240,8 @@ public sealed interface ToServer extends Message {
             case 40 -> new OtherHistory(History.read(in));
             case 50 -> new Flushed(in.readLong(), in.readVarint(), in.readBoolean());
             case 51 -> new Remembered(in.readLong(), in.readVarint());
+            case 52 -> new AskCommitted(in.readVarint());
+            case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

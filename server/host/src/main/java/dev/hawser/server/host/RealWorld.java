@@ -54,7 +54,7 @@ final class RealWorld implements World, AutoCloseable {
     @Override
     public Loop loop(String name) {
         NettyLoop loop = newLoop(name);
-        if (!name.startsWith(BLOCKING_PREFIX)) {
+        if (!name.startsWith(BLOCKING_PREFIX) && !name.equals(Server.CHORES_LOOP)) {
             mesh.addLoop(loop);
         } else if (name.equals(Server.LOG_LOOP)) {
             mesh.addLogLoop(loop);

@@ -47,7 +47,8 @@ final class LocalReplica {
             var rounds = new RoundTimer(service.machine(), loop, meters);
             Replica replica = host.start(group.number(), group.founders(), group.floor(), loop, rounds);
             service.start(rounds.timing(replica));
-            supervisor.complete(new ReplicaSupervisor(control, group.number(), loop, service, replica, rounds, this::onStatus));
+            supervisor.complete(
+                    new ReplicaSupervisor(control, group.number(), loop, service, replica, rounds, this::onStatus));
         });
     }
 
@@ -76,6 +77,12 @@ final class LocalReplica {
         var report = new CompletableFuture<ReplicaReport>();
         tell(supervisor -> report.complete(supervisor.report(toCount.overdueIndex())));
         return report;
+    }
+
+    /** Returns its status as of its last tick, or null before the first. */
+    @Nullable
+    ReplicaStatus status() {
+        return status;
     }
 
     /** Tells whether it knows that it is far behind. One that gets no entries may not know. */

@@ -2,6 +2,7 @@ package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicaHost;
+import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
@@ -98,6 +99,18 @@ public final class LocalReplicas {
         }
     }
 
+    /** Returns the statuses of the replicas that have started, by group. */
+    public Map<Integer, ReplicaStatus> statuses() {
+        Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
+        running.forEach((group, replica) -> {
+            ReplicaStatus status = replica.status();
+            if (status != null) {
+                statuses.put(group, status);
+            }
+        });
+        return statuses;
+    }
+
     /** Returns the groups that this server could lead. */
     public List<Integer> fitToLead() {
         return groupsWhere(LocalReplica::isFitToLead);
@@ -113,13 +126,13 @@ public final class LocalReplicas {
     }
 
     /** Tells whether this server votes, and keeps up, in every group that counts on it. */
-    public boolean isCaughtUp(Layout layout) {
+    public boolean isCaughtUp(Layout layout, KeepingUp keepingUp) {
         List<Integer> voting = groupsWhere(replica -> replica.isCaughtUpVoter() && !replica.isFarBehind());
         Layout first = atStart;
         return first != null
                 && layout.groups().stream()
                         .filter(group -> group.holders().contains(control.self()) && !isJoining(group, first))
-                        .allMatch(group -> voting.contains(group.number()));
+                        .allMatch(group -> voting.contains(group.number()) && keepingUp.keepsUp(group.number()));
     }
 
     /**

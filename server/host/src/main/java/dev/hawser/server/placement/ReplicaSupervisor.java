@@ -171,7 +171,9 @@ final class ReplicaSupervisor {
         GroupEntry entry = directory.layout().group(group);
         if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
-            checking.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> step(fresh, status.term()));
+            checking.run(
+                    answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
+                    fresh -> step(fresh, status.term()));
         }
         if (loop.nowMicros() >= nextHandOverMicros) {
             considerHandOver(status, directory.layout(), entry);

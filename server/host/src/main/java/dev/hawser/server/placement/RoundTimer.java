@@ -1,6 +1,5 @@
 package dev.hawser.server.placement;
 
-import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
@@ -10,6 +9,7 @@ import dev.hawser.server.meters.Meters;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between a service and its replica, and times each command from its proposal until it is applied. A leader

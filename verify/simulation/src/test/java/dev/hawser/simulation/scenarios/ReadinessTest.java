@@ -10,6 +10,8 @@ import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,40 @@ class ReadinessTest {
         story.passMillis(10_000);
 
         assertThat(newcomer.isReady()).isFalse();
+    }
+
+    @Test
+    void aServerThatHearsEverythingSecondsLateIsNotReadyUntilThatEnds() {
+        var story = new Scenario(3, 3, 1);
+        var operator = new Operator(story);
+        SimulatedServer remote = story.cluster.server(3);
+        // The delay grows slowly, as behind a queue that is filling, so the server never misses its leader.
+        long startMicros = story.cluster.timeline().nowMicros();
+        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> {
+            if (to.server() != 3 || from == 3) {
+                return true;
+            }
+            long delayMicros = Math.min((story.cluster.timeline().nowMicros() - startMicros) / 4, Micros.ofSeconds(10));
+            story.cluster
+                    .timeline()
+                    .after(delayMicros, () -> story.cluster.meshes().deliverLate(from, to, parcel));
+            return false;
+        });
+
+        Deque<Long> committedAtSeconds = new ArrayDeque<>();
+        for (int second = 0; second < 60; second++) {
+            story.passMillis(1_000);
+            committedAtSeconds.add(
+                    operator.replica(story.leaderOf("share0"), 1).orElseThrow().committedIndex());
+            long overdue = committedAtSeconds.size() > 7 ? committedAtSeconds.remove() : 0;
+            if (remote.isReady()) {
+                assertThat(operator.replica(remote, 1).orElseThrow().appliedIndex())
+                        .as("what a ready server has applied, against what was committed 7 s ago")
+                        .isGreaterThanOrEqualTo(overdue);
+            }
+        }
+        mend.run();
+        story.cluster.await(remote::isReady, Micros.ofSeconds(30), () -> remote + " is ready");
     }
 
     private static void wipeAndDemandThatReadyMeansCaughtUp(Operator operator, int id, int group) {

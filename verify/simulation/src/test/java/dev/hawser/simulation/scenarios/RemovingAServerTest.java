@@ -1,13 +1,11 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.replication.world.Mailbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedServer;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An operator deletes the folder of a server that has been removed, so no group may still count on it. */
@@ -24,7 +22,8 @@ class RemovingAServerTest {
         story.passMillis(3_000);
         operator.order("drain", Order.forServer(3));
         story.passMillis(15_000);
-        assertThat(operator.replica(story.cluster.server(2), 1).orElseThrow().voters()).containsExactlyInAnyOrder(1, 2, 4);
+        assertThat(operator.replica(story.cluster.server(2), 1).orElseThrow().voters())
+                .containsExactlyInAnyOrder(1, 2, 4);
 
         // The voters that the sleeper remembers are wanted again, but server 3 cannot get its copy.
         cutOffInGroupOne(story, 3);
@@ -36,7 +35,10 @@ class RemovingAServerTest {
     }
 
     private static void cutOffInGroupOne(Scenario story, int server) {
-        story.cluster.meshes().tap((from, to, parcel) ->
-                to.kind() != Mailbox.Kind.RAFT || to.number() != 1 || (from != server && to.server() != server));
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT
+                        || to.number() != 1
+                        || (from != server && to.server() != server));
     }
 }
