@@ -27,6 +27,9 @@ abstract class ChangeCommand extends PrintingCommand {
 
     abstract String conclusion(ClusterStatus status);
 
+    /** Throws if the change has ended in another way than was ordered. */
+    void confirm(Operator operator) {}
+
     @Override
     public final Integer call() {
         try (var operator = new Operator(cluster)) {
@@ -34,6 +37,7 @@ abstract class ChangeCommand extends PrintingCommand {
             if (waitSeconds > 0) {
                 ClusterStatus status = operator.await(
                         this::isFinished, Duration.ofSeconds(waitSeconds), doing -> out().println("Waiting: " + doing));
+                confirm(operator);
                 out().println(conclusion(status));
             }
         }

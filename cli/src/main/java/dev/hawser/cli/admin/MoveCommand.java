@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.admin.ShareListing;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -26,6 +27,18 @@ public final class MoveCommand extends ChangeCommand {
     @Override
     boolean isFinished(ClusterStatus status) {
         return status.movingShares().stream().noneMatch(move -> move.share().equals(share));
+    }
+
+    @Override
+    void confirm(Operator operator) {
+        for (ShareListing.Item item : operator.shares(share).shares()) {
+            if (item.name().equals(share) && item.group() != group) {
+                throw new IllegalStateException(
+                        ("'%s' is in group %d. A move is called off if a heap becomes full, or if the share is"
+                                        + " rewritten faster than it can be copied. The log of the target's leader says which.")
+                                .formatted(share, item.group()));
+            }
+        }
     }
 
     @Override

@@ -240,6 +240,14 @@ public sealed interface ToGroup extends Message {
         }
     }
 
+    /** The target of a move asks its source to call it off, unless the share has been sealed. */
+    record CallOff(int share, int move) implements ToGroup {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(52).writeVarint(share).writeVarint(move);
+        }
+    }
+
     /**
      * Asks what a group has of a share, after the move with which the directory says that it has come to rest. It is answered with
      * {@code Holding}, unless the group still serves an older copy.
@@ -373,6 +381,7 @@ public sealed interface ToGroup extends Message {
             case 50 -> new AskHolding(in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 51 -> new Holding(in.readInt(), in.readInt(), in.readInt(), in.readBoolean(), in.readInt());
             case 60 -> new Recheck(in.readInt(), in.readInt(), Attempt.read(in));
+            case 52 -> new CallOff(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);
         };
     }

@@ -1,6 +1,7 @@
 package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
@@ -9,6 +10,7 @@ import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
@@ -43,6 +45,9 @@ public final class Placer {
     /** Each move copies a share, beside the work of both groups. */
     private static final int MAX_MOVING_SHARES = 4;
 
+    /** The next plan would most likely have the same move, which may have filled a heap. */
+    private static final long REST_AFTER_CALL_OFF_MICROS = Micros.ofSeconds(3_600);
+
     private static final int STEPS_REMEMBERED = 10;
 
     /**
@@ -58,6 +63,14 @@ public final class Placer {
 
     private record Situation(Layout layout, Planner.Health health) {}
 
+    /** A share that has been told to leave a group, after so many moves. */
+    private record Ordered(int share, int from, int moves) {
+        boolean wasCalledOff(Shares shares) {
+            ShareEntry entry = shares.get(share);
+            return entry != null && entry.group() == from && entry.moves() == moves + 1;
+        }
+    }
+
     private record Begun(long atMicros, Step step) {}
 
     private final Control control;
@@ -68,7 +81,7 @@ public final class Placer {
     private final LoadHistory history;
     private final Deque<Begun> begun = new ArrayDeque<>();
     private final Deque<Command> unsent = new ArrayDeque<>();
-    private final List<Integer> movingShares = new ArrayList<>();
+    private final List<Ordered> movingShares = new ArrayList<>();
     private @Nullable Situation inOrder;
     private boolean submitting;
     private boolean planning;
@@ -142,7 +155,11 @@ public final class Placer {
         }
         Layout layout = directory.layout();
         Planner.Health health = health(layout);
-        movingShares.removeIf(share -> !isMoving(directory.shares().get(share)));
+        if (movingShares.stream().anyMatch(ordered -> ordered.wasCalledOff(directory.shares()))) {
+            unsent.removeIf(command -> command instanceof Command.MoveShare);
+            nextPlanMicros = nowMicros() + REST_AFTER_CALL_OFF_MICROS;
+        }
+        movingShares.removeIf(ordered -> !isMoving(directory.shares().get(ordered.share)));
         if (!unsent.isEmpty() && !(unsent.element() instanceof Command.MoveShare)) {
             // This is the second half of a trade, without which the planner would take back the first.
             submit(unsent.remove());
@@ -156,7 +173,8 @@ public final class Placer {
             if (!layout.balancing() || !health.takesShares(layout.group(move.to()))) {
                 unsent.clear();
             } else if (movingShares.size() < MAX_MOVING_SHARES) {
-                movingShares.add(move.share());
+                ShareEntry share = directory.shares().get(move.share());
+                movingShares.add(new Ordered(move.share(), move.from(), share == null ? 0 : share.moves()));
                 submit(unsent.remove());
             }
         } else if (movingShares.isEmpty()) {

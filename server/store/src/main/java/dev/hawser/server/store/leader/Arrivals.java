@@ -10,14 +10,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The target's part in the moves of shares: it pulls each from its source, and has the seal made when little is left to pull.
  *
  * <p>A piece is asked for only when the one before has been applied, so a move takes at most one small command of each batch. All that
  * must last is in the log, and a new leader starts with a new pass.
+ *
+ * <p>It has the move called off if the copy has filled a heap, or if the share is rewritten so fast that the writers would wait long for
+ * the last pass.
  */
 final class Arrivals {
+    private static final Logger LOG = LoggerFactory.getLogger(Arrivals.class);
+
+    /** The share is sealed only after a pass of one piece, or one that took no longer than this. */
+    private static final int LONGEST_PAUSE_TICKS = 10;
+
+    private static final int MAX_FUTILE_PASSES = 3;
+
     private final GroupContext context;
     private final Moves moves;
     private final Batcher batcher;
@@ -64,6 +76,9 @@ final class Arrivals {
         private long askedAtMicros;
         private long patienceMicros = context.settings().askForVotesMicros();
         private int repeats;
+        private long passBeganAtMicros;
+        private int futilePasses;
+        private boolean callingOff;
         private int piecesOfLastPass = Integer.MAX_VALUE;
 
         /** Whether further passes would not make the last one shorter. */
@@ -83,6 +98,9 @@ final class Arrivals {
         void tick() {
             if (logging || isOver()) {
                 return;
+            }
+            if (callingOff) {
+                context.sendToGroup(wanted.source(), new ToGroup.CallOff(share, move));
             }
             if (asked == null) {
                 startPass();
@@ -107,6 +125,7 @@ final class Arrivals {
             long since = place.move() == move && !salvages ? place.time() : 0;
             long pass = context.loop().random().nextLong();
             repeats = 0;
+            passBeganAtMicros = context.nowMicros();
             ask(new ToGroup.AskPiece(
                     pass, share, salvages ? wanted.sealedBy() : move, context.group(), since, 0, caughtUp));
         }
@@ -126,15 +145,27 @@ final class Arrivals {
             asked = null;
             patienceMicros = context.settings().askForVotesMicros() + 2 * (context.nowMicros() - askedAtMicros);
             repeats = 0;
-            // Either way the next tick starts another pass. Once the share is sealed, it must arrive however full the
-            // heap is.
-            if ((piece.number() > 0 && message.index() != index)
-                    || (context.heap().isClusterFull() && !piece.sealed())) {
+            // Once the share is sealed, it must arrive however full the heap is.
+            boolean lacksRoom = context.heap().isClusterFull() && !piece.sealed();
+            if (lacksRoom && moves.placeOf(share).move() == move) {
+                callOff("a heap has become full while it was being copied");
+            }
+            // In all these cases the next tick starts another pass.
+            if ((piece.number() > 0 && message.index() != index) || lacksRoom || (callingOff && !piece.sealed())) {
                 return;
             }
             index = message.index();
             logging = true;
             batcher.log(new Command.TakePiece(piece.ofMove(move)), Haste.NEXT, unused -> onLogged(ask, piece));
+        }
+
+        /** The passes go on, in case the share has been sealed already. */
+        private void callOff(String reason) {
+            if (!callingOff) {
+                callingOff = true;
+                caughtUp = false;
+                LOG.warn("The move of share {} to group {} is called off, because {}", share, context.group(), reason);
+            }
         }
 
         private void onLogged(ToGroup.AskPiece ask, SharePiece piece) {
@@ -149,7 +180,14 @@ final class Arrivals {
             }
             int pieces = piece.number() + 1;
             boolean sealWasPutOff = caughtUp;
-            caughtUp = pieces == 1 || pieces >= piecesOfLastPass;
+            boolean shrinks = pieces < piecesOfLastPass;
+            boolean wasShort = context.nowMicros() - passBeganAtMicros
+                    <= context.paths().silence().microsOf(LONGEST_PAUSE_TICKS);
+            caughtUp = pieces == 1 || (!shrinks && wasShort);
+            futilePasses = caughtUp ? 0 : futilePasses + (shrinks ? 0 : 1);
+            if (futilePasses >= MAX_FUTILE_PASSES) {
+                callOff("it is rewritten faster than it can be copied");
+            }
             piecesOfLastPass = pieces;
             if (!(sealWasPutOff && caughtUp)) {
                 startPass();

@@ -6,6 +6,7 @@ import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.feed.Copies;
 import dev.hawser.server.store.leader.Batcher.Haste;
 import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Moves;
 import dev.hawser.server.store.safety.Prepared;
 import java.util.Map;
@@ -22,12 +23,20 @@ final class Departures {
     /** Holds that fail take about this small a part of the writers' time. */
     private static final int REST_FACTOR = 10;
 
+    /** A target that has been silent for so long may have to begin again. */
+    private static final int LAPSE_TICKS = 100;
+
     private final GroupContext context;
+    private final GroupState state;
     private final Moves moves;
     private final Batcher batcher;
     private final Copies copies;
     private final Map<Integer, Hold> holds = new TreeMap<>();
+    private final Map<Integer, Copying> copying = new TreeMap<>();
     private long restsUntilMicros = Long.MIN_VALUE;
+
+    /** A move whose next pass will begin at that time, or later. */
+    private record Copying(int move, long since, long askedAtMicros) {}
 
     /** A share whose new attempts wait for its seal, and the request that waits with them. */
     private static final class Hold {
@@ -43,14 +52,16 @@ final class Departures {
         }
     }
 
-    Departures(GroupContext context, Moves moves, Batcher batcher, Copies copies) {
+    Departures(GroupContext context, GroupState state, Batcher batcher, Copies copies) {
         this.context = context;
-        this.moves = moves;
+        this.state = state;
+        moves = state.moves();
         this.batcher = batcher;
         this.copies = copies;
     }
 
     void onAsk(int server, ToGroup.AskPiece ask) {
+        noteCopying(ask);
         // Writers wait for the last pass, so that must not be a whole copy.
         Moves.Pass pass = ask.sealing() ? moves.passFor(ask.share(), ask.move(), ask.since()) : null;
         boolean wantsSeal = pass != null && !pass.sealed() && pass.since() > 0;
@@ -65,6 +76,34 @@ final class Departures {
             recheck();
         } else {
             copies.onAsk(server, ask);
+        }
+    }
+
+    private void noteCopying(ToGroup.AskPiece ask) {
+        if (moves.mayLeave(ask.share(), ask.move())) {
+            Copying known = copying.get(ask.share());
+            long since = ask.since();
+            if (since == 0) {
+                since = known != null && known.move == ask.move()
+                        ? known.since
+                        : state.closed().ofShare(ask.share());
+            }
+            copying.put(ask.share(), new Copying(ask.move(), since, context.nowMicros()));
+        }
+    }
+
+    /** Returns the time after which no delete may be forgotten. Otherwise each pass over a large share would be a whole copy again. */
+    long deletesNeededAfter() {
+        long lapsedMicros = context.nowMicros() - context.paths().silence().microsOf(LAPSE_TICKS);
+        copying.entrySet()
+                .removeIf(entry -> entry.getValue().askedAtMicros < lapsedMicros
+                        || !moves.mayLeave(entry.getKey(), entry.getValue().move));
+        return copying.values().stream().mapToLong(Copying::since).min().orElse(Long.MAX_VALUE);
+    }
+
+    void onCallOff(ToGroup.CallOff callOff) {
+        if (moves.mayLeave(callOff.share(), callOff.move()) && !batcher.isFull()) {
+            batcher.log(new Command.KeepShare(callOff.share(), callOff.move()), Haste.NEXT, Batcher.Callback.NONE);
         }
     }
 

@@ -30,12 +30,17 @@ final class Forgetting {
         agedByServer.put(server, aged);
     }
 
-    Command.Forget next() {
+    /** Takes the time after which a move still needs the deletes. */
+    Command.Forget next(long deletesNeededAfter) {
         long settled = settledEverywhere();
         return new Command.Forget(
                 Math.min(settled, agedOnMajority(ToGroup.Aged::pastShort)),
                 Math.min(settled, agedOnMajority(ToGroup.Aged::pastLong)),
-                Math.max(0, state.last() - context.settings().deleteRetentionMicros()));
+                Math.max(
+                        0,
+                        Math.min(
+                                deletesNeededAfter,
+                                state.last() - context.settings().deleteRetentionMicros())));
     }
 
     /** One fast clock can drag cluster time forward, so only what a majority has seen grow old counts as old. */

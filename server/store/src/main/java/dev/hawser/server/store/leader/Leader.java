@@ -91,7 +91,7 @@ public final class Leader {
                 state, new TurnsHost(), context.settings(), context.paths().silence());
         hotKeys = new HotKeys(context.settings().hotGapMicros(), context.paths().silence());
         copies = new Copies(context, state, tail);
-        departures = new Departures(context, state.moves(), batcher, copies);
+        departures = new Departures(context, state, batcher, copies);
         arrivals = new Arrivals(context, state.moves(), batcher);
         meter = new LoadMeter(
                 context.group(), context.roster()::groupCount, context.loop().random(), context.nowMicros());
@@ -181,6 +181,8 @@ public final class Leader {
             departures.onAsk(server, ask);
         } else if (message instanceof ToGroup.Piece piece) {
             arrivals.onPiece(piece);
+        } else if (message instanceof ToGroup.CallOff callOff) {
+            departures.onCallOff(callOff);
         } else if (message instanceof ToGroup.AskHolding ask) {
             salvage.onAsk(ask);
         } else if (message instanceof ToGroup.Holding holding) {
@@ -320,7 +322,7 @@ public final class Leader {
 
     private void forget() {
         forgotAtMicros = context.nowMicros();
-        batcher.log(forgetting.next(), Haste.LINGER, Batcher.Callback.NONE);
+        batcher.log(forgetting.next(departures.deletesNeededAfter()), Haste.LINGER, Batcher.Callback.NONE);
     }
 
     private void announce() {

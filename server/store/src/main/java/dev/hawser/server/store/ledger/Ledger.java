@@ -56,9 +56,13 @@ public final class Ledger {
         }
         Denial.Reason reason = null;
         boolean adopted = false;
+        boolean outdated = false;
         for (Verdict verdict : verdicts) {
             if (verdict.kind() == Verdict.Kind.DENIED && verdict.attempt() == attempt.number()) {
                 return new Vote.No(Denial.of(REASONS[(int) verdict.detail()]));
+            } else if (verdict.kind() == Verdict.Kind.DENIED) {
+                // A sender makes an attempt only when the one before has lost, so its latest denial stands for all.
+                outdated |= verdict.isAdopters() == attempt.isAdopters() && verdict.attempt() > attempt.number();
             } else if (verdict.kind() == Verdict.Kind.COMMITTED) {
                 reason = Denial.Reason.ID_UNUSABLE;
             } else if (verdict.isAdoption()) {
@@ -70,6 +74,9 @@ public final class Ledger {
         // An adopter's attempt without an adoption gets no word here, since a later entry may bring that adoption.
         if (adopted && !attempt.isAdopters()) {
             reason = Denial.Reason.ID_UNUSABLE;
+        }
+        if (reason == null && outdated) {
+            reason = Denial.Reason.ABANDONED;
         }
         return reason == null ? null : new Vote.No(Denial.of(reason));
     }

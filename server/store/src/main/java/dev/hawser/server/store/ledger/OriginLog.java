@@ -4,15 +4,23 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The verdicts on one origin's ids, in the order reached. Births mostly rise, so a new id is ruled out at once. */
 final class OriginLog {
+    private static final int VERDICTS_WORTH_A_DIGEST = 32;
+
     /** Its own objects, and its entry in the ledger. */
     private static final int HELD_BYTES = 320;
 
     private final List<Block> sealed = new ArrayList<>();
+
+    /** No part of the state: what {@link #find} returns for the ids that would take long to look up. */
+    private @Nullable NavigableMap<Long, List<Verdict>> digests;
+
     private Block.@Nullable Builder filling;
 
     /** One for each run of {@link Shelf#BLOCKS} sealed blocks, as far as searches have needed them. */
@@ -35,6 +43,11 @@ final class OriginLog {
             filling = new Block.Builder();
         }
         filling.add(verdict);
+        List<Verdict> digest = digests == null ? null : digests.get(verdict.birth());
+        if (digest != null) {
+            digest.add(verdict);
+            dropOutdatedDenials(digest);
+        }
         highestBirth = Math.max(highestBirth, verdict.birth());
         if (filling.isFull()) {
             sealed.add(filling.seal(highestBirth));
@@ -42,9 +55,14 @@ final class OriginLog {
         }
     }
 
+    /** Returns the verdicts on an id. Of its minter's denials, and of its adopter's, they have only that of the latest attempt. */
     List<Verdict> find(long birth) {
         if (birth > highestBirth) {
             return List.of();
+        }
+        List<Verdict> digest = digests == null ? null : digests.get(birth);
+        if (digest != null) {
+            return digest;
         }
         List<Verdict> found = new ArrayList<>();
         if (filling != null) {
@@ -57,6 +75,12 @@ final class OriginLog {
             } else if (sealed.get(i).collect(birth, found)) {
                 onDecodedInVain(shelf);
             }
+        }
+        boolean isWorthADigest = found.size() >= VERDICTS_WORTH_A_DIGEST;
+        dropOutdatedDenials(found);
+        if (isWorthADigest) {
+            digests = digests == null ? new TreeMap<>() : digests;
+            digests.put(birth, new ArrayList<>(found));
         }
         return found;
     }
@@ -78,6 +102,26 @@ final class OriginLog {
         }
     }
 
+    private static void dropOutdatedDenials(List<Verdict> verdicts) {
+        if (verdicts.size() > 1) {
+            int minters = latestDenied(verdicts, false);
+            int adopters = latestDenied(verdicts, true);
+            verdicts.removeIf(verdict -> verdict.kind() == Verdict.Kind.DENIED
+                    && verdict.attempt() != minters
+                    && verdict.attempt() != adopters);
+        }
+    }
+
+    private static int latestDenied(List<Verdict> verdicts, boolean ofAdopter) {
+        int latest = 0;
+        for (Verdict verdict : verdicts) {
+            if (verdict.kind() == Verdict.Kind.DENIED && verdict.isAdopters() == ofAdopter) {
+                latest = Math.max(latest, verdict.attempt());
+            }
+        }
+        return latest;
+    }
+
     void acknowledge(long time) {
         heardThrough = Math.max(heardThrough, time);
     }
@@ -93,12 +137,17 @@ final class OriginLog {
                 sealed.add(rest);
             }
         }
+        boolean forgot = !sealed.equals(before);
         if (filling != null) {
             Block whole = filling.peek(highestBirth);
             Block rest = restOf(whole, floor, longFloor);
             if (!whole.equals(rest)) {
                 filling = rest == null ? null : Block.Builder.resume(rest);
+                forgot = true;
             }
+        }
+        if (forgot && digests != null) {
+            digests.headMap(floor).clear();
         }
         return sealed.isEmpty() && filling == null;
     }

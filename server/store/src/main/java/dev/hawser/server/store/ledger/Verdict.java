@@ -20,7 +20,11 @@ record Verdict(Kind kind, long birth, int attempt, long detail) {
     }
 
     boolean isAdoptersCommit() {
-        return kind == Kind.COMMITTED && attempt > Attempt.ADOPTED_BASE;
+        return kind == Kind.COMMITTED && isAdopters();
+    }
+
+    boolean isAdopters() {
+        return attempt > Attempt.ADOPTED_BASE;
     }
 
     /** Tells whether no further attempt of the id may pass, whoever sends it. */

@@ -1,6 +1,7 @@
 package dev.hawser.server.store.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
@@ -8,6 +9,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -100,6 +102,41 @@ class LedgerTest {
 
         ledger.recordFence(id(10));
         assertThat(ledger.voteOn(new AttemptId(id(10), 2))).isEqualTo(new Vote.No(Denial.of(Denial.Reason.FENCED)));
+    }
+
+    @Test
+    void anIdThatIsDeniedWithoutEndCostsNoMoreEachTime() {
+        ledger.recordAdoption(id(10), 5);
+        assertTimeoutPreemptively(Duration.ofSeconds(20), () -> {
+            for (int number = Attempt.ADOPTED_BASE + 1; number <= Attempt.ADOPTED_BASE + 500_000; number++) {
+                var attempt = new AttemptId(id(10), number);
+                assertThat(ledger.voteOn(attempt)).isNull();
+                ledger.recordDenial(attempt, Denial.Reason.GUARD_FAILED);
+            }
+        });
+        var restored = new Ledger();
+        ledger.chunks(1000).forEachRemaining(chunk -> restored.load(new ByteReader(chunk)));
+
+        for (Ledger either : List.of(ledger, restored)) {
+            assertThat(either.adopterOf(id(10))).isEqualTo(5);
+            assertThat(either.voteOn(new AttemptId(id(10), Attempt.ADOPTED_BASE + 7)))
+                    .isEqualTo(new Vote.No(Denial.of(Denial.Reason.ABANDONED)));
+            assertThat(either.voteOn(new AttemptId(id(10), Attempt.ADOPTED_BASE + 500_000)))
+                    .isEqualTo(new Vote.No(Denial.of(Denial.Reason.GUARD_FAILED)));
+        }
+    }
+
+    @Test
+    void theMintersDenialsDoNotBindAnAdopterAndACommitOutweighsLaterDenials() {
+        ledger.recordDenial(new AttemptId(id(10), 3), Denial.Reason.CONFLICT);
+        ledger.recordDenial(new AttemptId(id(20), Attempt.ADOPTED_BASE + 1), Denial.Reason.ID_UNUSABLE);
+        ledger.recordDenial(new AttemptId(id(30), 3), Denial.Reason.CONFLICT);
+        commit(30, 40, 0);
+
+        assertThat(ledger.voteOn(new AttemptId(id(10), Attempt.ADOPTED_BASE + 1)))
+                .isNull();
+        assertThat(ledger.voteOn(new AttemptId(id(20), 1))).isNull();
+        assertThat(ledger.voteOn(new AttemptId(id(30), 1))).isEqualTo(new Vote.Committed(40));
     }
 
     private void commit(long birth, long time, long heardThrough) {
