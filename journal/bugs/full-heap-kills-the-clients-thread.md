@@ -10,4 +10,4 @@ Reports: C3. Harm: hang. State: fixed.
 
 **Cost.** None beyond that of the other fix.
 
-**Test.** `ThreadTroubleTest.aConnectionWhoseThreadDiesEndsItsCallsAndTheNextGetsAnotherThread`, which failed before the fix. The first reproduction, which really fills a heap ten times, no longer shows it.
+**Test.** `ThreadTroubleTest.aConnectionWhoseThreadDiesEndsItsCallsAndTheNextGetsAnotherThread`, which failed before the fix. The first reproduction, which really fills a heap, no longer shows it in 25 runs.
