@@ -1,15 +1,13 @@
 # `drain` and `remove` fill a heap
 
-Reports: H4. Harm: hang. State: open.
+Reports: H4. Harm: hang. State: fixed.
 
 **How it showed.** Six stores in three zones were each at 28%. `hawser drain 6` put all its replicas on the other server of its zone, which was then at 56%, and the whole cluster refused new data.
 
 **Cause.** The planner chooses a replica's new server by zones and counts alone.
 
-**Fix.** Not tried yet. The planner needs each group's size and each heap's room.
+**Fix.** Heartbeats carry each heap's room and the size of each replica. The planner begins no move that would take its target to 45%, counting the replicas that are on their way there. For a group with a server that is down it goes to 60%, as a missing replica is worse than a full cluster. A replica that fits nowhere stays, and `status` says so.
 
-**Cost.** None yet.
+**Cost.** A drain or a removal may now wait for room, or use a worse zone. Heartbeats have a new field.
 
-**Test.** `BoundedMemoryTest.aDrainDoesNotMakeTheClusterFull` is expected to fail.
-
-**For users.** `drain` and `remove` may fill another server's heap, and the cluster then refuses new data.
+**Test.** `BoundedMemoryTest.aDrainDoesNotMakeTheClusterFull`, which failed before the fix, and `aDrainWaitsWhileNoOtherStoreHasRoomAndTheStatusSaysSo`.

@@ -101,6 +101,18 @@ class CommandsTest {
     }
 
     @Test
+    void initRefusesMoreGroupsThanFitIntoTheHeap() throws IOException {
+        Path config = Files.writeString(folder.resolve("hawser.toml"), "id = 1\ndata = 'data'\nmemory = '512m'\n");
+
+        assertThat(run("init", "--config", config, "--replicas", 1, "--groups", 256)
+                        .err())
+                .contains("256 groups need a 'memory' of over");
+        assertThat(run("init", "--config", config, "--replicas", 1, "--groups", 32)
+                        .out())
+                .contains("Created");
+    }
+
+    @Test
     void aSecuredServerIsSetUpByHand() throws Exception {
         Path security = folder.resolve("security");
         String address = FreePorts.nextAddress();

@@ -344,8 +344,8 @@ public final class Server {
                         || shutdown.hasBegun()
                         || !isDiskWorking()
                         || control.copy().fork() != null
-                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel)
-                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, heapLevel);
+                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel, heap.room())
+                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, heapLevel, heap.room());
     }
 
     private void watchDisk() {

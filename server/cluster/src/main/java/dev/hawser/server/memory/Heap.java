@@ -1,6 +1,9 @@
 package dev.hawser.server.memory;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 
@@ -15,7 +18,7 @@ import java.util.function.ToLongFunction;
  * to, so it would refuse writes that fit, and go on refusing after a delete.
  */
 public final class Heap {
-    private static final int WARN_PERCENT = 40;
+    public static final int WARN_PERCENT = 40;
 
     /** The rest is for tails, work in progress, the writes that are under way, and the collector. */
     private static final int FULL_PERCENT = 50;
@@ -136,6 +139,13 @@ public final class Heap {
                 heapBytes);
     }
 
+    public Room room() {
+        List<Room.Held> replicas = new ArrayList<>();
+        new TreeMap<>(useByReplica)
+                .forEach((group, use) -> replicas.add(new Room.Held(group, use.objectBytes, use.historyBytes)));
+        return new Room(report().dataBytes, heapBytes, hasGateway, bytesPerReplica, replicas);
+    }
+
     /** Returns how much the gateway's copies of shares may take. However full the heap is, the replicas' own shares fit. */
     public long roomForCopies() {
         return Math.max(part(COPIES_PERCENT) - replicaBytes(), sum(Use::objectBytes) + sum(Use::historyBytes));
@@ -169,7 +179,7 @@ public final class Heap {
     }
 
     /** A log grows to half the size of its replica's state between checkpoints. */
-    private static long withLog(long bytes) {
+    static long withLog(long bytes) {
         return bytes + bytes / 2;
     }
 

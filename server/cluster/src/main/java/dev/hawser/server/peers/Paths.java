@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.memory.Room;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -267,6 +268,12 @@ public final class Paths implements Mesh {
                 .map(this::ifUp)
                 .map(heard -> heard == null ? least : heard.heartbeat().heap())
                 .reduce(least, (one, other) -> one.isAtLeast(other) ? one : other);
+    }
+
+    /** Returns what the server has last said of its heap. One that is down holds nothing, and is refused for other reasons. */
+    public Room roomOf(int server) {
+        Heard heard = ifUp(server);
+        return heard == null ? Room.BOUNDLESS : heard.heartbeat().room();
     }
 
     /** Tells whether the server is up, and its heap is far from full. */

@@ -10,6 +10,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.History;
 import dev.hawser.server.directory.Outage;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.memory.Room;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ public sealed interface ToServer extends Message {
             boolean takesProcesses,
             int load,
             Heap.Level heap,
-            long era)
+            long era,
+ Room room)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -65,6 +67,7 @@ public sealed interface ToServer extends Message {
                     .writeVarint(load)
                     .writeEnum(heap)
                     .writeLong(era);
+ room.write(out);
         }
     }
 
@@ -224,7 +227,8 @@ public sealed interface ToServer extends Message {
                         in.readBoolean(),
                         in.readInt(),
                         in.readEnum(Heap.Level.values()),
-                        in.readLong());
+                        in.readLong(),
+ Room.read(in));
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

@@ -8,6 +8,7 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.memory.Room;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -110,7 +111,7 @@ class PathsTest {
         for (long passed = 0; passed < millis; passed += 200) {
             nowMicros += Micros.ofMillis(200);
             paths.tickServers(Set.of(PEER));
-            paths.onHeartbeat(PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0));
+            paths.onHeartbeat(PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS));
         }
     }
 

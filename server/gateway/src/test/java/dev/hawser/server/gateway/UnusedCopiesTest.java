@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.memory.Room;
 import dev.hawser.server.peers.ToServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class UnusedCopiesTest {
 
     private void runWithHeap(Heap.Level level) {
         scene.paths.onHeartbeat(
-                scene.self(), new ToServer.Alive(ScriptedCatalog.CLUSTER, 1, 1, false, List.of(), true, 0, level, 0));
+                scene.self(), new ToServer.Alive(ScriptedCatalog.CLUSTER, 1, 1, false, List.of(), true, 0, level, 0, Room.BOUNDLESS));
         scene.runMillis(1_500);
     }
 }

@@ -7,6 +7,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Orders;
@@ -18,6 +19,7 @@ import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.Rooms;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,8 +67,12 @@ public final class Admin {
             case "status" ->
                 survey.gather(
                         directory.layout(),
-                        answer.after(replies -> answer.accept(
-                                new StatusDigest(directory, replies, control.slowLeaders()::isSlow).status())));
+                        answer.after(replies -> answer.accept(new StatusDigest(
+                                        directory,
+                                        replies,
+                                        control.slowLeaders()::isSlow,
+                                        new Rooms(directory.layout(), control.paths()).misfits())
+                                .status())));
             case "shares" ->
                 control.client()
                         .refresh(answer.after(latest -> answer.accept(ShareListing.of(
@@ -122,6 +128,7 @@ public final class Admin {
         List<Integer> down = layout.activeStores().stream()
                 .filter(store -> !control.paths().takesReplicas(store))
                 .toList();
+        List<Integer> tooSmall = new Rooms(layout, control.paths()).tooSmallFor(Math.min(groups, Founding.MAX_GROUPS));
         Command command = new Command.GrowTo(groups);
         if (!down.isEmpty()) {
             var refusal = new Problem(
@@ -129,6 +136,11 @@ public final class Admin {
                     "servers %s are down, are stopping or have a bad disk; mend, drain or remove them before adding groups"
                             .formatted(down));
             command = new Command.Refuse(refusal);
+        } else if (!tooSmall.isEmpty()) {
+            command = new Command.Refuse(new Problem(
+                    Problem.Code.INVALID,
+                    "servers %s have no room for that many replicas; raise their 'memory', or add stores"
+                            .formatted(tooSmall)));
         }
         submit(command, "the cluster has " + groups + " groups", call);
     }

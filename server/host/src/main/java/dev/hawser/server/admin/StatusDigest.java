@@ -19,6 +19,7 @@ import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.Planner;
 import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.placement.Rooms;
 import dev.hawser.server.store.GroupReport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,9 +47,12 @@ final class StatusDigest {
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
     private final IntPredicate isSlow;
+    private final Set<Rooms.Misfit> misfits;
     private final List<SurveyedGroup> groups;
 
-    StatusDigest(Directory directory, Map<Integer, Survey.Reply> replies, IntPredicate isSlow) {
+    StatusDigest(
+            Directory directory, Map<Integer, Survey.Reply> replies, IntPredicate isSlow, Set<Rooms.Misfit> misfits) {
+        this.misfits = misfits;
         this.isSlow = isSlow;
         this.directory = directory;
         this.replies = replies;
@@ -92,8 +96,24 @@ final class StatusDigest {
         return !discarding
                 && directory.shares().moving().isEmpty()
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
-                && Planner.next(directory.layout(), new Planner.Health(up, up, slow, up))
+                && Planner.next(directory.layout(), new Planner.Health(up, up, slow, up, misfits))
                         .isEmpty();
+    }
+
+    private List<Integer> groupsWithNowhereToGo(ServerEntry server) {
+        List<Integer> stores = directory.layout().activeStores();
+        return directory.layout().groups().stream()
+                .filter(group -> !stores.contains(server.id()) && group.wanted().contains(server.id()))
+                .filter(group -> {
+                    List<Integer> others = stores.stream()
+                            .filter(store -> !group.wanted().contains(store))
+                            .toList();
+                    return !others.isEmpty()
+                            && others.stream()
+                                    .allMatch(store -> misfits.contains(new Rooms.Misfit(group.number(), store)));
+                })
+                .map(GroupEntry::number)
+                .toList();
     }
 
     private ClusterStatus.Balance balance() {
@@ -151,6 +171,12 @@ final class StatusDigest {
             }
             if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {
                 problems.add(reply.report().heap().describe(server.id()));
+            }
+            List<Integer> stuck = groupsWithNowhereToGo(server);
+            if (!stuck.isEmpty()) {
+                problems.add(
+                        "server %d keeps its replicas of groups %s, as no other store has room for them. Raise 'memory', or add a store"
+                                .formatted(server.id(), stuck));
             }
             List<Integer> outOfReach =
                     reply == null ? List.of() : ledButOutOfReach(reply.report().gateway());

@@ -1,5 +1,6 @@
 package dev.hawser.server.host;
 
+import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.Server;
 import dev.hawser.server.directory.Founding;
@@ -8,6 +9,7 @@ import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.SharePlacement;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
+import dev.hawser.server.memory.Heap;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -43,6 +45,7 @@ public final class Founder {
             var secret = new Secret(random.nextLong(), random.nextLong());
             var founding = new Founding(
                     cluster, List.copyOf(members.values()), replicas, groups, placement, forRestore, secret);
+            requireRoom(config, founding);
             try (FileDisk disk = FileDisk.lock(config.data())) {
                 Server.found(disk, founding);
             }
@@ -50,6 +53,19 @@ public final class Founder {
         } catch (IOException | IllegalArgumentException | IllegalStateException wrong) {
             throw new StartupException(
                     "Cannot create a cluster in " + config.data() + ": " + wrong.getMessage(), wrong);
+        }
+    }
+
+    /** Groups cannot be removed, so too many would end the servers at every start. The others are taken to have this one's memory. */
+    private static void requireRoom(ServerConfig config, Founding founding) {
+        long stores =
+                Math.max(1, founding.members().stream().filter(Member::store).count());
+        long replicas = (founding.groups() * (long) founding.replicas() + stores - 1) / stores;
+        long neededMib =
+                (replicas * ReplicationSettings.defaults().heapBytesPerReplica() * 100 / Heap.WARN_PERCENT) >> 20;
+        if (config.member().store() && neededMib > config.memory().mib()) {
+            throw new IllegalArgumentException("%d groups need a 'memory' of over %dm on each store, even without data"
+                    .formatted(founding.groups(), neededMib));
         }
     }
 }

@@ -241,7 +241,8 @@ public final class Placer {
                 those(layout, paths::isSteady),
                 those(layout, paths::takesReplicas),
                 those(layout, control.slowLeaders()::isSlow),
-                those(layout, paths::isRoomy));
+                those(layout, paths::isRoomy),
+                new Rooms(layout, paths).misfits());
     }
 
     private static Set<Integer> those(Layout layout, IntPredicate test) {

@@ -41,8 +41,14 @@ public final class Planner {
      * @param available the steady servers, and those that will be if they stay up
      * @param slow the servers that should lead nothing
      * @param roomy the servers whose heaps have room for more shares
+     * @param misfits the replicas for which some store has no room
      */
-    public record Health(Set<Integer> steady, Set<Integer> available, Set<Integer> slow, Set<Integer> roomy) {
+    public record Health(
+            Set<Integer> steady,
+            Set<Integer> available,
+            Set<Integer> slow,
+            Set<Integer> roomy,
+            Set<Rooms.Misfit> misfits) {
         /** Tells whether the group should be given shares. */
         boolean takesShares(GroupEntry group) {
             return group.led() && steady.containsAll(group.wanted()) && roomy.containsAll(group.wanted());
@@ -54,6 +60,7 @@ public final class Planner {
     private final IntPredicate isAvailable;
     private final IntPredicate isSlow;
     private final IntPredicate isRoomy;
+    private final Set<Rooms.Misfit> misfits;
     private final List<Integer> activeStores;
     private final Map<Integer, Integer> replicaCounts = new TreeMap<>();
     private final Map<Integer, Integer> leaderCounts = new TreeMap<>();
@@ -63,6 +70,7 @@ public final class Planner {
         isAvailable = health.available()::contains;
         isSlow = health.slow()::contains;
         isRoomy = health.roomy()::contains;
+        misfits = health.misfits();
         this.layout = layout;
         activeStores = layout.activeStores();
         for (int store : activeStores) {
@@ -156,6 +164,7 @@ public final class Planner {
                 group.wanted().stream().filter(server -> server != from).toList();
         List<Integer> targets = activeStores.stream()
                 .filter(to -> isAvailable.test(to)
+                        && fits(group, to)
                         && !group.wanted().contains(to)
                         && !group.leaving().contains(to))
                 .toList();
@@ -291,6 +300,7 @@ public final class Planner {
         List<Integer> staying =
                 group.wanted().stream().filter(server -> server != from).toList();
         return isRoomy.test(to)
+                && fits(group, to)
                 && !group.leaving().contains(to)
                 && layout.zoneMates(to, staying) <= layout.zoneMates(from, staying);
     }
@@ -314,7 +324,7 @@ public final class Planner {
         boolean uneven = layout.groupCount() < stores
                 || thirds.stream().allMatch(loads -> loads.unevenness() > GROWTH_THRESHOLD);
         boolean mayGrow = wanted > layout.groupCount() && wanted <= 2 * stores && stores >= layout.replicas();
-        return uneven && mayGrow && activeStores.stream().noneMatch(isSlow::test)
+        return uneven && mayGrow && activeStores.stream().allMatch(store -> isRoomy.test(store) && !isSlow.test(store))
                 ? Optional.of(Step.of(
                         new Command.GrowTo(wanted),
                         "Growing to %d groups, because %d cannot load %d stores evenly"
@@ -346,6 +356,10 @@ public final class Planner {
         return group.wanted().stream()
                 .filter(server -> activeStores.contains(server) && isSteady.test(server) && !isSlow.test(server))
                 .toList();
+    }
+
+    private boolean fits(GroupEntry group, int store) {
+        return !misfits.contains(new Rooms.Misfit(group.number(), store));
     }
 
     private int leadersOn(int server) {

@@ -205,7 +205,7 @@ final class ModelCluster {
         Set<Integer> all = new TreeSet<>(layout().activeStores());
         Set<Integer> roomy = new TreeSet<>(all);
         roomy.removeAll(shortOfMemory);
-        var health = new Planner.Health(all, all, Set.of(), roomy);
+        var health = new Planner.Health(all, all, Set.of(), roomy, Set.of());
         return Planner.next(layout(), health)
                 .or(() -> history.areAllKnown(layout().groupCount(), nowMicros)
                         ? Planner.next(

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever its clients do, a server refuses or sheds work before its heap runs out. Heaps are small here, and so are the tails that a real
@@ -197,9 +196,6 @@ class BoundedMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/replicas-of-many-groups-fill-the-heap.md",
-            withExceptions = AssertionError.class)
     void theReplicasOfManyGroupsFit() {
         ReplicationSettings shipped = ReplicationSettings.defaults().withSizes(8 << 10, 512);
         var story = new Scenario(with(Shape.plain(1, 1, 1), StoreSettings.DEFAULT, shipped));
@@ -235,7 +231,6 @@ class BoundedMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/drain-fills-a-heap.md", withExceptions = AssertionError.class)
     void aDrainDoesNotMakeTheClusterFull() {
         var story = new Scenario(Shapes.inZones(Shape.plain(3, 6, 6), 3));
         story.cluster.stores().forEach(store -> shrinkHeap(story, store));
@@ -254,6 +249,29 @@ class BoundedMemoryTest {
         assertThat(run(story, office, tx -> fill(office, tx, "share0", 1_000, 1)))
                 .as("with %s", status(story, office).problems())
                 .isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aDrainWaitsWhileNoOtherStoreHasRoomAndTheStatusSaysSo() {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient office = story.connect();
+        run(story, office, tx -> fill(office, tx, "share0", 0, 4_000));
+        story.passMillis(1_000);
+        SimulatedServer small = story.cluster.addServer(true, false);
+        small.setHeapBytes(HEAP_BYTES);
+        small.start();
+        story.cluster.awaitReady();
+
+        story.await(office.hawser().adminAsync("drain", Json.write(Order.forServer(3))));
+        story.passMillis(15_000);
+
+        ClusterStatus status = status(story, office);
+        assertThat(status.problems()).singleElement().asString().contains("server 3 keeps its replicas of groups [1]");
+        assertThat(status.settled()).isTrue();
+
+        shrinkHeap(story, small, 4 * HEAP_BYTES);
+        story.passMillis(15_000);
+        assertThat(status(story, office).groups().get(1).wanted()).containsExactlyInAnyOrder(1, 2, small.id());
     }
 
     private static ClusterStatus status(Scenario story, SimulatedClient client) {

@@ -8,6 +8,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.History;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.memory.Room;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
@@ -61,7 +62,12 @@ public final class Heartbeats {
 
     /** What this server can take on, as its heartbeat tells it. */
     public record Fitness(
-            boolean takesReplicas, List<Integer> fitToLead, boolean takesProcesses, int load, Heap.Level heap) {}
+            boolean takesReplicas,
+            List<Integer> fitToLead,
+            boolean takesProcesses,
+            int load,
+            Heap.Level heap,
+            Room room) {}
 
     public Timer start() {
         beat();
@@ -175,7 +181,8 @@ public final class Heartbeats {
                 now.takesProcesses(),
                 now.load(),
                 now.heap(),
-                directory == null ? 0 : directory.history().bookmark().era());
+                directory == null ? 0 : directory.history().bookmark().era(),
+ now.room());
     }
 
     private void complain(String text) {

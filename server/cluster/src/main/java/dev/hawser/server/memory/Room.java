@@ -1,0 +1,50 @@
+package dev.hawser.server.memory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import java.util.List;
+
+/**
+ * What a server tells the others of its heap, so that they give it no replica that does not fit.
+ *
+ * @param bytesPerReplica what even an empty replica takes there
+ */
+public record Room(long dataBytes, long heapBytes, boolean hasGateway, long bytesPerReplica, List<Held> replicas) {
+    public static final Room BOUNDLESS = new Room(0, Long.MAX_VALUE, false, 0, List.of());
+
+    /** What the server's replica of a group must keep. */
+    public record Held(int group, long objectBytes, long historyBytes) {
+        private void write(ByteWriter out) {
+            out.writeVarint(group).writeVarint(objectBytes).writeVarint(historyBytes);
+        }
+    }
+
+    /** Returns how much of this server's data such a replica would be. */
+    public long costOf(Held replica) {
+        return bytesPerReplica
+                + Heap.withLog(replica.objectBytes + replica.historyBytes)
+                + (hasGateway ? replica.objectBytes : 0);
+    }
+
+    /** Tells whether data would stay below that part of the heap with so many more bytes. */
+    public boolean staysBelow(int percent, long moreBytes) {
+        return dataBytes + moreBytes < heapBytes / 100 * percent;
+    }
+
+    public void write(ByteWriter out) {
+        out.writeVarint(dataBytes)
+                .writeVarint(heapBytes)
+                .writeBoolean(hasGateway)
+                .writeVarint(bytesPerReplica)
+                .writeList(replicas, Held::write);
+    }
+
+    public static Room read(ByteReader in) {
+        return new Room(
+                in.readVarint(),
+                in.readVarint(),
+                in.readBoolean(),
+                in.readVarint(),
+                in.readList(held -> new Held(held.readInt(), held.readVarint(), held.readVarint())));
+    }
+}
