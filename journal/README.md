@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what went wrong. [docs/design.md](../docs/design.md) says how
-things are now. Figures are from the code of their day, often on a busy machine, and each entry says which.
+things are now. Figures are from the code of their day, often on a busy machine, and each entry says which. [Bugs](bugs/README.md) have a page each, in a folder of their own.
 
 | Entry | The question |
 |---|---|

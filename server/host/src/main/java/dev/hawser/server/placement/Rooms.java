@@ -73,7 +73,8 @@ public final class Rooms {
         long inItsZone = layout.zoneMates(
                         store, stores.stream().filter(other -> other != store).toList())
                 + 1L;
-        boolean hasZone = !Objects.requireNonNull(layout.server(store)).member().zone().isEmpty();
+        boolean hasZone =
+                !Objects.requireNonNull(layout.server(store)).member().zone().isEmpty();
         return Math.min(groups, Math.max(evenPart, hasZone ? groups / inItsZone : 0) + 1);
     }
 

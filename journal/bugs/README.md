@@ -1,0 +1,115 @@
+# Bugs
+
+One page for each bug that was found in or after commit 022522e1: how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
+A bug that is open has a test that is expected to fail, and a line in the README's [known issues](../../README.md#known-issues). `index.py` writes both that list and this one.
+
+| Bug | Reports | Harm | State |
+|---|---|---|---|
+| [One commit makes every later backup impossible to restore](a-commit-that-spoils-backups.md) | X4 S3 | lost data | fixed |
+| [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
+| [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | fixed |
+| [A log that has lost its end passes as whole](a-log-that-has-lost-its-end.md) | R7 | lost data | fixed |
+| [A missing checkpoint makes a server destroy the sound log after it](a-missing-checkpoint-destroys-the-log.md) | R8 | lost data | fixed |
+| [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
+| [A put erases a confirmed nested field, in TypeScript](a-put-erases-a-nested-field-in-typescript.md) | K3 | lost data | fixed |
+| [A rebuilt element or an updated nested field loses unknown fields, in TypeScript](a-rebuilt-element-loses-fields-in-typescript.md) | K26 | lost data | fixed |
+| [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
+| [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
+| [A sole voter answers from an old disk](a-sole-voter-answers-from-an-old-disk.md) | P10 | lost data | partly fixed |
+| [An async body commits its first half where `Promise` has been replaced](an-async-body-commits-its-first-half.md) | T3 | lost data | fixed |
+| [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
+| [Gateways and processes go on with a history that their group has lost](copies-go-on-with-a-lost-history.md) | V2 V3 V4 C9 | lost data | fixed |
+| [An error at the end of a frame leaves a hole in the copy](error-in-a-frame-leaves-a-hole.md) | C2 | lost data | fixed |
+| [A `YearMonth` after the year 9999 is stored, and can never be read](far-month-cannot-be-read.md) | C18 | lost data | fixed |
+| [Half a surrogate pair is changed in silence, in TypeScript](half-a-surrogate-pair-in-typescript.md) | T13 | lost data | fixed |
+| [Half a surrogate pair is changed in silence, and merges names](half-a-surrogate-pair.md) | C11 T13 | lost data | fixed |
+| [Kotlin's `Unknown` object is written back empty](kotlin-unknown-is-written-back-empty.md) | C4 | lost data | fixed |
+| [An order takes effect after it was refused, or a second time](late-orders.md) | K2, P4, P5, S10 | lost data | fixed |
+| [Moving a record turns an unknown enum constant into its default](moved-record-loses-an-unknown-constant.md) | C5 | lost data | fixed |
+| [A deposed leader says no to an adopter without its log](no-to-an-adopter-without-the-log.md) | S1 | lost data | fixed |
+| [Old copies that are put back under a stopped group start it without a warning](old-copies-start-a-stopped-group.md) | K25 | lost data | partly fixed |
+| [An old program's put erases a confirmed nested field](put-erases-a-nested-field.md) | K3 | lost data | fixed |
+| [`/ready` ignores a group that is moving](ready-ignores-a-moving-group.md) | H1 | lost data | fixed |
+| [Rebuilding an element of a nested list or set, or updating a nested field, drops unknown fields](rebuilt-element-loses-its-fields.md) | K26 | lost data | fixed |
+| [A repeated delete deletes a new share of the same name](repeated-delete-hits-a-new-share.md) | K27 | lost data | fixed |
+| [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
+| [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
+| [A new group refuses honest ids as used](a-new-group-refuses-honest-ids.md) | K13 P8 | wrong answer | fixed |
+| [A React page shows one container in two slots while an object is in doubt](a-page-shows-a-container-twice.md) | T1 | wrong answer | fixed |
+| [A second open returns a stale copy, in TypeScript](a-second-open-is-stale-in-typescript.md) | T11 | wrong answer | fixed |
+| [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
+| [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
+| [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
+| [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
+| [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
+| [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
+| [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
+| [`create` returns a share that the process knows to be deleted](create-gives-a-deleted-share.md) | K11 | wrong answer | fixed |
+| [A force strikes a healthy group if one path is broken](force-strikes-a-led-group.md) | B4 | wrong answer | fixed |
+| [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
+| [One doubt freezes or empties the map of the console](one-doubt-freezes-the-console.md) | T2 | wrong answer | fixed |
+| [An open after one that timed out lacks a confirmed commit](open-takes-an-earlier-answer.md) | S9 | wrong answer | fixed |
+| [A cluster that awaits its restore says that a commit wrote nothing](resolving-before-the-restore.md) | S7 | wrong answer | fixed |
+| [After a restore, resolve throws for the ids that were pending](resolving-late-ids-after-a-restore.md) | V7 | wrong answer | fixed |
+| [Spring's health is up while the copy stands still, and down when one share is lost](spring-health-misjudges-the-view.md) | V5 V6 | wrong answer | fixed |
+| [`status` and `/ready` see nothing when every group has lost a replica](status-misses-a-lost-replica.md) | H6 | wrong answer | fixed |
+| [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
+| [A body that throws or waits is believed on a stale copy](throw-is-believed-on-a-stale-copy.md) | C6 | wrong answer | fixed |
+| [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | open |
+| [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
+| [An `onDurable` listener that throws ends the Node process](an-ondurable-listener-ends-node.md) | T7 | crash | fixed |
+| [Every start leaves 16 MB on the disk](every-start-leaves-a-segment.md) | R10 | crash | fixed |
+| [Ledgers are not counted or bounded, and kill every store](ledgers-are-not-counted.md) | K5 L4 X7 | crash | fixed |
+| [Slow subscribers each pin an old copy, and kill the server](old-copies-pile-up.md) | L1 X11 | crash | fixed |
+| [One address that leads to another cluster closes the connection for good](one-foreign-address-closes-the-connection.md) | C13 | crash | fixed |
+| [One address that leads to another cluster closes the connection, in TypeScript](one-foreign-address-closes-typescript.md) | C13 | crash | fixed |
+| [Opens are never refused, and can fill a gateway](opens-fill-a-gateway.md) | K28 | crash | fixed |
+| [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | fixed |
+| [Logs and feed tails have no limit for the server, and one `grow` kills all stores](replicas-of-many-groups-fill-the-heap.md) | L9 H2 | crash | fixed |
+| [A gateway that is short of processor time grows its tails until it dies](tails-outgrow-a-busy-gateway.md) | L5 | crash | fixed |
+| [Reading records with unknown fields fills the client's heap](unknown-fields-fill-the-heap.md) | C7 L3 | crash | fixed |
+| [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
+| [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
+| [A token without rights learns the name of every share](a-refusal-names-the-share.md) | X17 | security | fixed |
+| [A replaced token key in PEM stays valid](a-replaced-key-in-pem-stays-valid.md) | X18 | security | fixed |
+| [An empty first packet lets a stranger end a server, or lock everybody out](an-empty-first-packet-passes-for-a-hello.md) | X1 X3 | security | fixed |
+| [A loop of transactions hangs its process once a share is set aside](a-loop-of-refusals-hangs-node.md) | T6 | hang | fixed |
+| [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
+| [A body that opens and closes a share runs for ever](body-that-opens-a-share-runs-for-ever.md) | C8 | hang | fixed |
+| [On busy gateways half the views fall a minute behind](busy-gateways-leave-views-behind.md) | L6 K30 | hang | open |
+| [Calls that wait for the executor have no deadline, and an overload then commits nothing](calls-wait-for-the-executor-without-a-deadline.md) | L2 | hang | fixed |
+| [`connect` waits for ever on its token function](connect-waits-for-ever-for-a-token.md) | T14 | hang | fixed |
+| [`drain` and `remove` fill a heap](drain-fills-a-heap.md) | H4 | hang | fixed |
+| [A server that starts while the source of its keys is down admits nobody](fetched-keys-do-not-outlast-a-restart.md) | K42 | hang | fixed |
+| [A heap that is full for a moment kills the connection's thread, and every call hangs](full-heap-kills-the-clients-thread.md) | C3 | hang | fixed |
+| [A request of the largest size ends every session that repeats it](largest-request-ends-every-session.md) | C14 T12 | hang | fixed |
+| [A long list of shares costs a slow process its session](long-reply-taken-for-silence.md) | K19 | hang | open |
+| [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | open |
+| [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
+| [The guide's `settle` spins on an interrupted thread](settle-spins-after-an-interrupt.md) | C19 | hang | fixed |
+| [A process waits for minutes beside a store that it can reach](slow-search-for-a-reachable-server.md) | K9 P9 | hang | open |
+| [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
+| [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
+| [Each live query pins an old copy of every open share](a-live-query-pins-old-copies.md) | T8 | broken promise | fixed |
+| [A long transaction on an unavailable share gives a false reason](a-long-transaction-on-a-lost-share.md) | T15 | broken promise | fixed |
+| [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
+| [A number that is widened to a decimal is joined as text, in TypeScript](a-widened-number-in-typescript.md) | C16 | broken promise | partly fixed |
+| [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |
+| [One failed open takes all shares from a process that can reach none](failed-open-takes-all-shares.md) | C10 | broken promise | fixed |
+| [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
+| [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
+| [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
+| [A writer with a new connection starves on a busy object](new-connection-starves.md) | L8 K31 | broken promise | open |
+| [Ranks older than five minutes are cut, which starves some writers](old-ranks-are-cut.md) | K33 | broken promise | open |
+| [After a slow spell, processes are refused for minutes for their origins](origins-run-out.md) | L7 | broken promise | open |
+| [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | open |
+| [Refusals go on after an outage or an overload has ended](refusals-outlast-their-cause.md) | K34 | broken promise | open |
+| [A process that wakes is refused on old news, in TypeScript](refused-on-old-news-in-typescript.md) | K21 | broken promise | fixed |
+| [The release calls itself 0.2.0, and the table of formats is wrong](release-has-the-old-number.md) | S11 | broken promise | fixed |
+| [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | open |
+| [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | partly fixed |
+| [Turns lose their place, and only given gateways are tried, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | partly fixed |
+| [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
+| [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
+| [After widening to `BigDecimal`, old programs read nothing](widened-number-cannot-be-read.md) | C16 | broken promise | fixed |
+| [A process that wakes is refused on old news](woken-process-is-refused-on-old-news.md) | K21 | broken promise | fixed |

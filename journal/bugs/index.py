@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""Writes the index of this folder and the README's known issues from the pages here. Run it after changing a page."""
+import pathlib
+import re
+
+HARMS = ['lost data', 'wrong answer', 'crash', 'security', 'hang', 'broken promise']
+OPEN = ['open', 'partly fixed']
+HEAD = re.compile(r'# (?P<title>.+)\n\nReports: (?P<reports>.+?)\. Harm: (?P<harm>.+?)\. State: (?P<state>.+?)\.\n')
+FOR_USERS = re.compile(r'\*\*For users\.\*\* (.+?)(?:\n\n|\n?\Z)', re.S)
+
+here = pathlib.Path(__file__).resolve().parent
+bugs = []
+for page in sorted(here.glob('*.md')):
+    if page.name != 'README.md':
+        text = page.read_text()
+        head = HEAD.match(text)
+        assert head and head['harm'] in HARMS, f'{page.name} does not begin like the other pages'
+        bug = dict(head.groupdict(), page=page.name)
+        if bug['state'] in OPEN:
+            for_users = FOR_USERS.search(text)
+            assert for_users, f'{page.name} is open, and says nothing for users'
+            bug['for_users'] = ' '.join(for_users[1].split())
+        bugs.append(bug)
+bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
+
+rows = ''.join('| [{title}]({page}) | {reports} | {harm} | {state} |\n'.format(**bug) for bug in bugs)
+(here / 'README.md').write_text(f'''# Bugs
+
+One page for each bug that was found in or after commit 022522e1: how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
+A bug that is open has a test that is expected to fail, and a line in the README's [known issues](../../README.md#known-issues). `index.py` writes both that list and this one.
+
+| Bug | Reports | Harm | State |
+|---|---|---|---|
+{rows}''')
+
+issues = ''.join(
+    f'- {bug["for_users"]} ([{bug["harm"]}](journal/bugs/{bug["page"]}))\n' for bug in bugs if 'for_users' in bug)
+readme = here.parent.parent / 'README.md'
+readme.write_text(re.sub(r'(## Known issues\n\n.+\n\n)(?:- .+\n)*', lambda found: found[1] + issues, readme.read_text()))
