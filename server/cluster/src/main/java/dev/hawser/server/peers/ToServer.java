@@ -53,7 +53,7 @@ public sealed interface ToServer extends Message {
             int load,
             Heap.Level heap,
             long era,
- Room room)
+            Room room)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -67,7 +67,7 @@ public sealed interface ToServer extends Message {
                     .writeVarint(load)
                     .writeEnum(heap)
                     .writeLong(era);
- room.write(out);
+            room.write(out);
         }
     }
 
@@ -228,7 +228,7 @@ public sealed interface ToServer extends Message {
                         in.readInt(),
                         in.readEnum(Heap.Level.values()),
                         in.readLong(),
- Room.read(in));
+                        Room.read(in));
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

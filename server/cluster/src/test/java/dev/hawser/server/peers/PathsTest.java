@@ -111,7 +111,8 @@ class PathsTest {
         for (long passed = 0; passed < millis; passed += 200) {
             nowMicros += Micros.ofMillis(200);
             paths.tickServers(Set.of(PEER));
-            paths.onHeartbeat(PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS));
+            paths.onHeartbeat(
+                    PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS));
         }
     }
 

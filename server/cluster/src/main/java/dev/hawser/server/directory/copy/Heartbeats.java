@@ -182,7 +182,7 @@ public final class Heartbeats {
                 now.load(),
                 now.heap(),
                 directory == null ? 0 : directory.history().bookmark().era(),
- now.room());
+                now.room());
     }
 
     private void complain(String text) {
