@@ -10,4 +10,4 @@ Reports: R2. Harm: lost data. State: fixed.
 
 **Cost.** One more write and fsync at a start. A server whose disk still fails now exits at its start, where it used to run without replicas.
 
-**Test.** `LostFilesTest.aRestartDoesNotBelieveAFlushWhoseSyncFailed`, which failed before the fix. The disks of the storms and of the simulation now fail an fsync as Linux does, and a restart without a reboot follows.
+**Test.** `LostFilesTest.aRestartDoesNotBelieveAFlushWhoseSyncFailed`, which failed before the fix. On real ext4 the first reproduction now loses nothing. The disks of the storms and of the simulation now fail an fsync as Linux does, and a restart without a reboot follows.

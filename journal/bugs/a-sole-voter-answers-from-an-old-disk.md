@@ -12,6 +12,6 @@ If no server that has kept running is in reach, no fix is possible, as the start
 
 **Cost.** Two new messages between servers, only in clusters with one replica. There, a start waits a second if a server is down, and a folder that was copied needs `force-rejoin`.
 
-**Test.** `LostFilesTest.aSoleVoterDoesNotAnswerFromAnOldCopy` and the first two of `SoleVoterTest`, which failed before the fix. `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` is expected to fail.
+**Test.** `LostFilesTest.aSoleVoterDoesNotAnswerFromAnOldCopy` and the first two of `SoleVoterTest`, which failed before the fix. On real servers the first reproduction now breaks no promise. `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` is expected to fail.
 
 **For users.** With one replica, a server whose whole volume was rolled back to a snapshot answers from it until it hears from a server that has kept running and knows better.

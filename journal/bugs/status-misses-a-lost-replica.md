@@ -10,4 +10,4 @@ Reports: H6. Harm: wrong answer. State: fixed.
 
 **Cost.** The gateway of such a server is not ready, so no process is referred to it.
 
-**Test.** `DataFolderTest.aHolderThatRunsWithoutTheRoleOfAStoreIsNotReadyAndIsReported` and `aReplicaWithCommitsThatAForcedGroupLostStopsAndIsReported`, which failed before the fix.
+**Test.** `DataFolderTest.aHolderThatRunsWithoutTheRoleOfAStoreIsNotReadyAndIsReported` and `aReplicaWithCommitsThatAForcedGroupLostStopsAndIsReported`, which failed before the fix. On real servers `status` now exits with 3, and the server is not ready.

@@ -42,6 +42,9 @@ public interface Replica {
     /** Returns the last entry that this server's files are known to hold, or to have held, as committed. */
     Position committed();
 
+    /** Tells whether the group was seen, in this run or an earlier one, to have gone on without commits that are here. */
+    boolean isOutlived();
+
     /** Stops the replica until the server's next start, and keeps its files. */
     void stop();
 

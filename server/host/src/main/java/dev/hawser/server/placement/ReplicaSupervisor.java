@@ -120,14 +120,15 @@ final class ReplicaSupervisor {
     /**
      * Discards a replica that the directory does not give to this server, and tells whether it did. A directory that was
      * rolled back knows nothing of the replica either. So unless it has told this server to leave, its floor must cover
-     * all that was committed here. A replica that has stopped may hold the last copy of some commits, and always stays.
+     * all that was committed here. A replica that has stopped, or has been outlived, may hold the last copy of some commits, and always stays.
      */
     boolean discardIfObsolete(boolean toldToLeave, Position floor) {
         if (replica.status().role() == Role.STOPPED) {
             return false;
         }
         Position committed = replica.committed();
-        if (!toldToLeave && (floor.term() < committed.term() || floor.index() < committed.index())) {
+        boolean covered = floor.term() >= committed.term() && floor.index() >= committed.index();
+        if (replica.isOutlived() || !(toldToLeave || covered)) {
             LOG.error(
                     "The directory does not give group {} to this server, but the replica here has commits that the group"
                             + " may lack. The replica stops, and keeps its files: see 'hawser status'.",

@@ -68,6 +68,11 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public boolean isOutlived() {
+                return replica.isOutlived();
+            }
+
+            @Override
             public Position committed() {
                 return replica.committed();
             }

@@ -146,6 +146,7 @@ final class Following {
                     "Group {} went on without commits that this replica holds, so the replica stops. To make it"
                             + " follow the others, save its data folder and start the server with an empty one.",
                     context.group);
+            context.log.markOutlived(committed());
             stop.run();
         }
         return contradicts;

@@ -323,6 +323,11 @@ final class RaftReplica implements Replica {
     }
 
     @Override
+    public boolean isOutlived() {
+        return context.log.state().outlived();
+    }
+
+    @Override
     public Position committed() {
         return context.log.state().committed();
     }

@@ -37,7 +37,8 @@ public final class GroupLog {
                 recovered.soleVoter(),
                 false,
                 recovered.floor(),
-                recovered.committed());
+                recovered.committed(),
+                recovered.outlived());
         this.savedCommitted = recovered.committed();
     }
 
@@ -46,13 +47,21 @@ public final class GroupLog {
     }
 
     public void setVote(int term, int votedFor) {
-        state = new HardState(term, votedFor, state.soleVoter(), false, state.floor(), state.committed());
+        state = new HardState(
+                term, votedFor, state.soleVoter(), false, state.floor(), state.committed(), state.outlived());
         changed = true;
     }
 
     public void setSoleVoter(boolean soleVoter) {
         if (soleVoter != state.soleVoter()) {
-            state = new HardState(state.term(), state.votedFor(), soleVoter, false, state.floor(), state.committed());
+            state = new HardState(
+                    state.term(),
+                    state.votedFor(),
+                    soleVoter,
+                    false,
+                    state.floor(),
+                    state.committed(),
+                    state.outlived());
             changed = true;
         }
     }
@@ -72,20 +81,33 @@ public final class GroupLog {
     }
 
     private void setFloor(Position floor) {
-        state = new HardState(state.term(), state.votedFor(), state.soleVoter(), false, floor, state.committed());
+        state = new HardState(
+                state.term(), state.votedFor(), state.soleVoter(), false, floor, state.committed(), state.outlived());
         changed = true;
     }
 
     /** Notes how far the log is committed. That is saved with the next change, or by {@link #tick} if none comes. */
     public void raiseCommitted(Position committed) {
         if (stranded == null && committed.index() > state.committed().index()) {
-            setCommitted(committed);
+            setCommitted(committed, false);
         }
     }
 
-    private void setCommitted(Position committed) {
+    /** Notes that the group has gone on without what is committed here. That holds until more is committed. */
+    public void markOutlived(Position committed) {
+        setCommitted(committed, true);
+        changed = true;
+    }
+
+    private void setCommitted(Position committed, boolean outlived) {
         state = new HardState(
-                state.term(), state.votedFor(), state.soleVoter(), state.discarded(), state.floor(), committed);
+                state.term(),
+                state.votedFor(),
+                state.soleVoter(),
+                state.discarded(),
+                state.floor(),
+                committed,
+                outlived);
     }
 
     public void tick() {
@@ -115,7 +137,7 @@ public final class GroupLog {
     public void clear() {
         if (stranded != null) {
             stranded = null;
-            setCommitted(Position.START);
+            setCommitted(Position.START, false);
         }
         truncateFrom(1);
     }
@@ -145,7 +167,7 @@ public final class GroupLog {
     /** Drops all entries, and notes that the replica has left. */
     public void discard(Position last) {
         raiseFloor(last);
-        state = new HardState(state.term(), state.votedFor(), false, true, state.floor(), Position.START);
+        state = new HardState(state.term(), state.votedFor(), false, true, state.floor(), Position.START, false);
         clear();
         release(0, 0);
         markComplete(() -> {});

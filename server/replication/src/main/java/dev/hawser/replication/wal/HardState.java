@@ -14,10 +14,17 @@ import dev.hawser.replication.log.Position;
  *     fetching it. While rejoining it backs no log that ends earlier, or those who were the members back then could
  *     revive the group as it was.
  * @param committed an entry that this replica holds and knows to be committed. It may lag, as nothing waits for it.
+ * @param outlived whether a leader's log has lacked that entry, so that this may be its last copy
  */
 public record HardState(
-        int term, int votedFor, boolean soleVoter, boolean discarded, Position floor, Position committed) {
-    public static final HardState NEW = new HardState(0, 0, false, false, Position.START, Position.START);
+        int term,
+        int votedFor,
+        boolean soleVoter,
+        boolean discarded,
+        Position floor,
+        Position committed,
+        boolean outlived) {
+    public static final HardState NEW = new HardState(0, 0, false, false, Position.START, Position.START, false);
 
     void write(ByteWriter out) {
         floor.write(out.writeVarint(term)
@@ -25,10 +32,17 @@ public record HardState(
                 .writeBoolean(soleVoter)
                 .writeBoolean(discarded));
         committed.write(out);
+        out.writeBoolean(outlived);
     }
 
     static HardState read(ByteReader in) {
         return new HardState(
-                in.readInt(), in.readInt(), in.readBoolean(), in.readBoolean(), Position.read(in), Position.read(in));
+                in.readInt(),
+                in.readInt(),
+                in.readBoolean(),
+                in.readBoolean(),
+                Position.read(in),
+                Position.read(in),
+                in.readBoolean());
     }
 }

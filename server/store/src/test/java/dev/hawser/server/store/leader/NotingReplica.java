@@ -32,6 +32,11 @@ final class NotingReplica implements Replica {
     }
 
     @Override
+    public boolean isOutlived() {
+        return false;
+    }
+
+    @Override
     public Position committed() {
         return Position.START;
     }
