@@ -37,6 +37,9 @@ public interface Replica {
     /** An operator's order to vote again without the proof that nothing was lost. It can lose confirmed commits. */
     void forceRejoin();
 
+    /** Lets it vote without waiting for the others. The caller must know that this server has never run the replica before. */
+    void voteAsFounder();
+
     ReplicaStatus status();
 
     /** Returns the last entry that this server's files are known to hold, or to have held, as committed. */

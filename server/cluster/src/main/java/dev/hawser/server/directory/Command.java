@@ -284,6 +284,21 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** A founder of an added group is about to start its replica. It is refused unless that is the first time. */
+    record StartFirst(int group, int server) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            GroupEntry entry = state.layout().group(group);
+            Refusal.unless(entry.unstarted().contains(server), "server %d may have run group %d before", server, group);
+            return state.with(entry.startedBy(server));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(53).writeVarint(group).writeVarint(server);
+        }
+    }
+
     /** A server says that it has discarded its replica. */
     record Release(int group, int server) implements Command {
         @Override
@@ -460,6 +475,7 @@ public sealed interface Command extends Message {
             case 21 -> new FinishDelete(in.readInt());
             case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
+            case 53 -> new StartFirst(in.readInt(), in.readInt());
             case 51 -> new Refuse(Problem.read(in));
             case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  *     could help a server that was away for long to revive the group with the voters that it once had
  * @param move counts the changes of {@code wanted}
  * @param holders the servers that run a replica
+ * @param unstarted the founders of an added group that have never started its replica. Each says so before it does. Such a run cannot
+ *     have forgotten a vote, so a majority of them can start the group without the others
  */
 public record GroupEntry(
         int number,
@@ -29,12 +31,22 @@ public record GroupEntry(
         int move,
         List<Integer> wanted,
         List<Integer> holders,
-        List<Integer> leaving) {
+        List<Integer> leaving,
+        List<Integer> unstarted) {
 
-    static GroupEntry founded(int number, List<Integer> founders, long bornAfter) {
+    static GroupEntry founded(int number, List<Integer> founders, long bornAfter, boolean isAdded) {
         List<Integer> sorted = founders.stream().sorted().toList();
         return new GroupEntry(
-                number, founders, bornAfter, Position.START, founders.get(0), 0, sorted, sorted, List.of());
+                number,
+                founders,
+                bornAfter,
+                Position.START,
+                founders.get(0),
+                0,
+                sorted,
+                sorted,
+                List.of(),
+                isAdded ? sorted : List.of());
     }
 
     /** Tells whether the group is known to have had a leader, after which it never starts from empty disks. */
@@ -48,29 +60,46 @@ public record GroupEntry(
     }
 
     GroupEntry preferring(int leader) {
-        return new GroupEntry(number, founders, bornAfter, floor, leader, move, wanted, holders, leaving);
+        return new GroupEntry(number, founders, bornAfter, floor, leader, move, wanted, holders, leaving, unstarted);
     }
 
     GroupEntry replacing(int from, int to) {
         List<Integer> next = union(without(wanted, List.of(from)), List.of(to));
         return new GroupEntry(
-                number, founders, bornAfter, floor, preferredLeader, move + 1, next, union(holders, next), leaving);
+                number,
+                founders,
+                bornAfter,
+                floor,
+                preferredLeader,
+                move + 1,
+                next,
+                union(holders, next),
+                leaving,
+                unstarted);
     }
 
     GroupEntry settled(Position reached) {
         List<Integer> nowLeaving = union(leaving, without(holders, wanted));
-        return new GroupEntry(number, founders, bornAfter, reached, preferredLeader, move, wanted, wanted, nowLeaving);
+        return new GroupEntry(
+                number, founders, bornAfter, reached, preferredLeader, move, wanted, wanted, nowLeaving, List.of());
+    }
+
+    GroupEntry startedBy(int server) {
+        List<Integer> others = without(unstarted, List.of(server));
+        return new GroupEntry(
+                number, founders, bornAfter, floor, preferredLeader, move, wanted, holders, leaving, others);
     }
 
     GroupEntry releasedBy(int server) {
         List<Integer> stillLeaving = without(leaving, List.of(server));
-        return new GroupEntry(number, founders, bornAfter, floor, preferredLeader, move, wanted, holders, stillLeaving);
+        return new GroupEntry(
+                number, founders, bornAfter, floor, preferredLeader, move, wanted, holders, stillLeaving, unstarted);
     }
 
     void write(ByteWriter out) {
         floor.write(out.writeVarint(number).writeInts(founders).writeVarint(bornAfter));
         out.writeVarint(preferredLeader).writeVarint(move);
-        out.writeInts(wanted).writeInts(holders).writeInts(leaving);
+        out.writeInts(wanted).writeInts(holders).writeInts(leaving).writeInts(unstarted);
     }
 
     static GroupEntry read(ByteReader in) {
@@ -81,6 +110,7 @@ public record GroupEntry(
                 Position.read(in),
                 in.readInt(),
                 in.readInt(),
+                in.readList(ByteReader::readInt),
                 in.readList(ByteReader::readInt),
                 in.readList(ByteReader::readInt),
                 in.readList(ByteReader::readInt));

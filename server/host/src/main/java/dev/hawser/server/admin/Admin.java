@@ -122,7 +122,7 @@ public final class Admin {
                 : "'%s' is in group %d".formatted(share.name(), share.group());
     }
 
-    /** A new group starts only once all its founders are up, and until it has, no id can be resolved. */
+    /** A new group needs most of its founders to start, and until it has, no id can be resolved. */
     private void grow(Layout layout, int groups, Call call) {
         Refusal.unless(groups >= 1, "say how many groups there should be");
         List<Integer> down = layout.activeStores().stream()

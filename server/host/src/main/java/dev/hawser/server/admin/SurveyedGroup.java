@@ -148,7 +148,7 @@ final class SurveyedGroup {
                             .formatted(entry.number(), incomplete, entry.number()));
         }
         if (!entry.led()) {
-            return Optional.of("group %d has not started yet. Its first start needs all of servers %s"
+            return Optional.of("group %d has not started yet. Its first start may need all of servers %s"
                     .formatted(entry.number(), entry.wanted()));
         }
         if (canElect()) {

@@ -3,6 +3,7 @@ package dev.hawser.server.placement;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
@@ -40,6 +41,11 @@ public final class LocalReplicas {
 
     /** The groups whose replicas are being discarded, and cannot start again until that is done. */
     private final Set<Integer> going = new TreeSet<>();
+
+    /** The added groups whose first start here is being announced, and those for which the directory has agreed. */
+    private final Set<Integer> announcing = new TreeSet<>();
+
+    private final Set<Integer> firstStarts = new TreeSet<>();
 
     private final SingleFlight asking = new SingleFlight();
 
@@ -91,11 +97,30 @@ public final class LocalReplicas {
             if (!holder && !replica.hasStopped()) {
                 replica.discarding.run(control.client()::refresh, fresh -> discardIfUnwanted(number, replica, fresh));
             }
+        } else if (announcing.contains(number) || group.unstarted().contains(control.self())) {
+            announceFirstStart(number);
         } else if (unstartedOnDisk.remove(number) || holder) {
-            running.put(number, new LocalReplica(control, host, services, meters, group, loopFor(group)));
+            var started = new LocalReplica(control, host, services, meters, group, loopFor(group));
+            running.put(number, started);
+            if (firstStarts.remove(number)) {
+                started.tell(ReplicaSupervisor::noteFirstRun);
+            }
         } else if (group.leaving().contains(control.self())) {
             var release = new Command.Release(number, control.self());
             releasing.run(answer -> control.client().order(Orders.aboutServer(control.self()), release, answer));
+        }
+    }
+
+    /** The replica starts once the directory no longer says that it never has. If the answer is lost, it starts like any other. */
+    private void announceFirstStart(int group) {
+        if (!firstStarts.contains(group) && announcing.add(group)) {
+            Answer<Directory> answer = Answer.of(
+                    directory -> {
+                        announcing.remove(group);
+                        firstStarts.add(group);
+                    },
+                    problem -> announcing.remove(group));
+            control.client().order(Orders.NO_SUBJECT, new Command.StartFirst(group, control.self()), answer);
         }
     }
 

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final int FOUNDERS_PATIENCE_TICKS = 20;
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
@@ -108,6 +109,15 @@ final class ReplicaSupervisor {
         outageId++;
         service.onForced();
         replica.forceRejoin();
+    }
+
+    /** Hears that this server has never run the replica before. If not all the founders turn up, a majority of such runs starts the group. */
+    void noteFirstRun() {
+        loop.schedule(control.paths().silence().microsOf(FOUNDERS_PATIENCE_TICKS), () -> {
+            if (!closed && replica.status().leader() == 0) {
+                replica.voteAsFounder();
+            }
+        });
     }
 
     /** Gives up leadership now, and whenever it comes back. */

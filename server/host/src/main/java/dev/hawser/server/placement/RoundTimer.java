@@ -63,6 +63,11 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public void voteAsFounder() {
+                replica.voteAsFounder();
+            }
+
+            @Override
             public ReplicaStatus status() {
                 return replica.status();
             }

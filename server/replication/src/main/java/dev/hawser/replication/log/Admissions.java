@@ -10,13 +10,16 @@ import java.util.TreeMap;
 public record Admissions(Map<Integer, Long> indexes) {
     public static final Admissions NONE = new Admissions(Map.of());
 
+    /** Stands for the index that admitted a founder's first run, which comes before every entry. */
+    public static final long FOUNDER = (1L << 60) - 1;
+
     public Admissions {
         indexes = Map.copyOf(indexes);
     }
 
     /** Tells whether another run of the server has rejoined, or begun to, since the entry at this index admitted one. */
     public boolean isReplaced(int server, long admittedIndex) {
-        return admittedIndex < indexes.getOrDefault(server, 0L);
+        return (admittedIndex == FOUNDER ? 0 : admittedIndex) < indexes.getOrDefault(server, 0L);
     }
 
     /** Returns the admissions of the log that has this entry too. */

@@ -31,6 +31,7 @@ final class Context {
     private boolean foundedAnew;
     private boolean completing;
     private boolean startedEmpty;
+    private boolean startedOver;
     private long listenedMicros;
     private long lastTickMicros;
     private Runnable settle = () -> {};
@@ -73,6 +74,7 @@ final class Context {
 
     /** Becomes a new incarnation, as after a restart: it knows nothing of what its replacement has promised. */
     void startOver() {
+        startedOver = true;
         incarnation = loop.random().nextLong();
         admittedIndex = Envelope.REJOINING;
     }
@@ -145,6 +147,13 @@ final class Context {
     /** Tells whether an empty log's members are not the group's founders, so that its first entry must name them. */
     boolean isFoundedAnew() {
         return foundedAnew;
+    }
+
+    /** A server's first run has forgotten nothing, unless another run has taken its place since. */
+    void countAsFounder() {
+        if (isRejoining() && !startedOver && !log.isIncomplete()) {
+            admittedIndex = Admissions.FOUNDER;
+        }
     }
 
     void force() {

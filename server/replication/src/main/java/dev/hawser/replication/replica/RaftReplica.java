@@ -305,6 +305,11 @@ final class RaftReplica implements Replica {
     }
 
     @Override
+    public void voteAsFounder() {
+        context.step(context::countAsFounder);
+    }
+
+    @Override
     public ReplicaStatus status() {
         if (participant != null) {
             return participant.status();

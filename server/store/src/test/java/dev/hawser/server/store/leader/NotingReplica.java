@@ -27,6 +27,9 @@ final class NotingReplica implements Replica {
     public void forceRejoin() {}
 
     @Override
+    public void voteAsFounder() {}
+
+    @Override
     public ReplicaStatus status() {
         throw new UnsupportedOperationException();
     }
