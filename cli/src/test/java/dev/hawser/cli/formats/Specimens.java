@@ -57,6 +57,9 @@ final class Specimens {
                 list.add(make(generic.getActualTypeArguments()[0]));
             }
             return list;
+        } else if (type instanceof ParameterizedType generic && generic.getRawType() == Map.class) {
+            Type[] types = generic.getActualTypeArguments();
+            return Map.of(make(types[0]), make(types[1]));
         }
         var kind = (Class<?>) type;
         Object plain = makePlain(kind);
