@@ -16,4 +16,5 @@ Marking only forces would miss a rollback, which looks like a cold start. Compar
 earlier era gets its next frame one round trip between gateway and leader later. A hello may now have 21 KiB. The clients' protocol, the peers' protocol, the groups' logs and their checkpoints have changed.
 A group remembers 16,384 eras, and a process that last saw it before those is closed when it reconnects. A process is also closed if all that it saw of the loss were empty batches.
 
-**Test.** `LostHistoryTest`, and `lost-history.test.ts`. The wiretaps of the simulation and of torture look inside the message that carries the bookmarks, so that they pick out the same messages as before.
+**Test.** `LostHistoryTest`, whose stories of a loss failed before the fix, and `lost-history.test.ts`. `-Dloss.seeds=N` runs more seeds of forces and rollbacks under load. The first reproductions on real servers no longer show.
+That of C9 now needs a force, as a sole voter refuses a folder that was copied back. The wiretaps of the simulation and of torture look inside the message that carries the bookmarks, so that they pick out the same messages as before.

@@ -28,9 +28,6 @@ public interface Catalog extends Roster {
     /** Returns how far this server's copy has got in the directory's history. */
     Bookmark bookmark();
 
-    /** Tells whether ids mean the same in this server's copy as they did at the bookmark. If not, either may be out of date. */
-    boolean agreesWith(Bookmark bookmark);
-
     /** Answers whether the directory's present history holds the bookmark. */
     void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer);
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.kernel.wire.Bookmark;
 import java.util.List;
 
 /** What stores need to know of the cluster. It is this server's latest knowledge, and any thread may ask. */
@@ -9,4 +10,7 @@ public interface Roster {
 
     /** Returns how many groups hold shares. They are numbered from 1; group 0 is the directory's. */
     int groupCount();
+
+    /** Tells whether ids mean the same in this server's copy of the directory as they did at the bookmark. If not, either may be out of date. */
+    boolean agreesWith(Bookmark bookmark);
 }

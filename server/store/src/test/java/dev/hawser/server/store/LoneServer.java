@@ -2,6 +2,7 @@ package dev.hawser.server.store;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
@@ -60,6 +61,11 @@ public final class LoneServer implements Mesh, Roster {
     @Override
     public List<Integer> servers() {
         return List.of(ID);
+    }
+
+    @Override
+    public boolean agreesWith(Bookmark bookmark) {
+        return true;
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
@@ -118,6 +119,26 @@ class ForkedDirectoryTest {
         cluster.servers().forEach(SimulatedServer::start);
         cluster.awaitReady();
         assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
+    }
+
+    @Test
+    void aGatewayThatHasYetToHearOfTheForkIsGivenNoShareUnderItsOldId() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(other, "public", "notice");
+        cluster.meshes()
+                .tap((from, to, parcel) ->
+                        to.kind() != Mailbox.Kind.SERVER || (from == gateway.id()) == (to.server() == gateway.id()));
+        putBack(List.of(1, 2, 3, other.id()), copies);
+        put(other, "payroll", "salary");
+        passSeconds(10);
+        assertThat(gateway.isReady()).isTrue();
+
+        var opening = cluster.newClient(0, List.of(gateway)).open(List.of("public"));
+        passSeconds(3);
+
+        assertThat(opening.isDone() && !opening.isCompletedExceptionally()).isFalse();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
@@ -317,8 +318,11 @@ public final class Hub {
     }
 
     private void send(int group, ToGroup message) {
-        paths.sendToLeader(
-                courier, group, ToGroup.Given.of(List.of(progress(group).fed()), message));
+        Bookmark fed = progress(group).fed();
+        // A copy is asked for by the share's id, which another history of the directory may have given to another
+        // share.
+        List<Bookmark> bookmarks = message instanceof ToGroup.AskCopy ? List.of(fed, catalog.bookmark()) : List.of(fed);
+        paths.sendToLeader(courier, group, ToGroup.Given.of(bookmarks, message));
     }
 
     /** A group that cannot be heard cannot tell of its seals, but the directory knows of the moves and deletions that have ended. */

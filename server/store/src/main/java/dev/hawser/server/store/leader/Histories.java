@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
@@ -29,7 +30,11 @@ final class Histories {
     /** Tells whether the message may be acted on. If not, a hub that asks for a round is told why. */
     boolean admit(int server, ToGroup.Given given) {
         for (Bookmark bookmark : given.bookmarks()) {
-            if (!state.holds(bookmark)) {
+            if (bookmark.group() == Directory.GROUP) {
+                if (!context.roster().agreesWith(bookmark)) {
+                    return false;
+                }
+            } else if (!state.holds(bookmark)) {
                 if (given.message() instanceof ToGroup.AskLatest ask) {
                     ifLost(bookmark, () -> context.sendToHub(server, new ToHub.Lost(context.group(), ask.round())));
                 }
