@@ -12,3 +12,4 @@ Neither true nor false would be a true answer there. A call on another connectio
 **Cost.** A caller who did mean the new share must call once more.
 
 **Test.** `LateOrdersTest.aRepeatedDeletionLeavesANewShareOfThatNameAlone`, which failed before the fix, and its twin in `orders.test.ts`.
+The simulation's planners now accept this exception, once for each of their deletions of that name that had no answer.

@@ -135,6 +135,7 @@ public final class Port {
         private final Map<String, Share> calls = new TreeMap<>();
 
         private final Set<String> creating = new TreeSet<>();
+        private final Map<String, Integer> unansweredDeletions = new TreeMap<>();
 
         /** The shares of whose deletion the watcher must be told. */
         private final Set<String> watched = new TreeSet<>();
@@ -202,8 +203,14 @@ public final class Port {
             callsUnderWay++;
             client.when(client.hawser().deleteAsync(call.name()), (found, failure) -> {
                 callsUnderWay--;
-                if (found == null) {
-                    requireUnavailable(failure);
+                if (failure instanceof UnavailableException) {
+                    unansweredDeletions.merge(call.name(), 1, Integer::sum);
+                } else if (found == null) {
+                    // Each deletion without an answer may make one later call spare a new share of the name.
+                    Violation.require(
+                            String.valueOf(failure).contains("new share")
+                                    && unansweredDeletions.merge(call.name(), -1, Integer::sum) >= 0,
+                            () -> client + " failed: " + failure);
                 } else {
                     deletedThrough.merge(call.name(), generationOf(call), Math::max);
                 }
