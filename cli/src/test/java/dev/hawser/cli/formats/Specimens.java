@@ -3,6 +3,7 @@ package dev.hawser.cli.formats;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.DirectoryState;
@@ -11,6 +12,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedFilter;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.IdRanges;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -103,6 +105,8 @@ final class Specimens {
                     Stream.generate(() -> random.nextInt(300))
                             .limit(random.nextInt(3))
                             .toList());
+        } else if (kind == Message.class) {
+            return make(ToGroup.AskLatest.class);
         } else if (kind == IdRanges.class) {
             return IdRanges.of(1 + random.nextInt(300)).plus(IdRanges.of(1 + random.nextInt(300)));
         } else if (kind == Shares.class) {
