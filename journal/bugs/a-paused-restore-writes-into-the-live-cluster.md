@@ -6,7 +6,7 @@ Reports: S2. Harm: lost data. State: fixed.
 
 **Cause.** The restorer took any empty range for one that was not restored yet.
 
-**Fix.** Between taking its snapshot and writing a block, it repeats `begin-restore`, which is refused once the cluster is open. If that passes, the snapshot is from before the opening, and the read of the range stops the attempt after any later write. A cluster now takes only one backup, so a paused run cannot write into the restore of another.
+**Fix.** Between taking its snapshot and writing a block, it asks the directory by `confirm-restore`, which is refused once the cluster is open. If that passes, the snapshot is from before the opening, and the read of the range stops the attempt after any later write. A cluster now takes only one backup, so a paused run cannot write into the restore of another.
 
 **Cost.** One round of the directory for each block. Whoever begins to restore the wrong file must make the cluster anew.
 

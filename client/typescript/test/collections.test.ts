@@ -189,6 +189,14 @@ test('a bounded counter admits exactly as many adds as fit, and none has to run 
   expect(busy.get(hawser.snapshot())).toBe(8);
 });
 
+test('a counter does not wrap around', async () => {
+  const { hawser, share } = await start('counters');
+  const serials = share.counter('serials');
+  await hawser.transact((tx) => serials.set(tx, 2n ** 63n - 1n));
+
+  await expect(hawser.transact((tx) => serials.add(tx, 1))).rejects.toThrow('outOfBounds');
+});
+
 test('waiting takers each get one value of a queue, and a transaction can poll its own append', async () => {
   const { hawser, share } = await start('queues');
   const queue = share.queue<number>('inbox');

@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -144,7 +145,8 @@ class BackupTest {
 
             Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(60)).writeTo(file);
 
-            assertThat(manifest.shares()).containsExactly("yard");
+            // The snapshot is from before the move, so the box is still aboard.
+            assertThat(manifest.shares()).containsExactlyInAnyOrder("call", "yard");
             assertThat(manifest.objects()).isEqualTo(1);
         }
     }
@@ -425,6 +427,46 @@ class BackupTest {
             assertAll(
                     () -> assertThat(beforeTheRestore).isInstanceOf(Resolution.Unknown.class),
                     () -> assertThat(restored.connect().resolve(halfADayLater)).isInstanceOf(Resolution.Expired.class));
+        }
+    }
+
+    @Test
+    void aBackupIsTakenWhileAProgramDeletesAShareWheneverItLists() throws IOException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser application = cluster.connect();
+            Iterator<Share> calls = application
+                    .create(IntStream.range(0, 400).mapToObj(i -> "call/" + i).toList())
+                    .iterator();
+            Hawser overtaken = spying(cluster.connect(), call -> {
+                if (call.equals("admin")) {
+                    application.delete(calls.next().name());
+                }
+            });
+
+            Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(20)).writeTo(file);
+
+            assertThat(manifest.shares()).contains("call/399").doesNotContain("call/0");
+        }
+    }
+
+    @Test
+    void theLongestListOfSharesComesInPages() {
+        try (var cluster = TestCluster.start(SMALL);
+                Hawser operator = cluster.builder()
+                        .asOperator()
+                        .deadline(Duration.ofSeconds(60))
+                        .connect()) {
+            // Quotation marks take twice their room in JSON.
+            for (int from = 0; from < 100_000; from += 4_000) {
+                operator.create(IntStream.range(from, from + 4_000)
+                                .mapToObj(i -> i + "\"".repeat(195))
+                                .toList())
+                        .forEach(Share::close);
+            }
+
+            ShareListing listing = ShareListing.fetch("", arguments -> operator.admin("shares", arguments));
+
+            assertThat(listing.shares().stream().distinct().count()).isEqualTo(100_000);
         }
     }
 

@@ -6,7 +6,7 @@ public interface SharedCounter extends SharedCollection {
     long get(ReadContext context);
 
     /**
-     * Adds to the value, blindly. If that would take it out of this handle's bounds when the leader orders the commit, the
+     * Adds to the value, blindly. If that would take it out of this handle's bounds, or of the range of a long, when the leader orders the commit, the
      * transaction is aborted as {@link AbortReason#OUT_OF_BOUNDS}.
      */
     void add(Transaction tx, long amount);

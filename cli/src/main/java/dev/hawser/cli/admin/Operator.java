@@ -65,7 +65,7 @@ final class Operator implements AutoCloseable {
     }
 
     ShareListing shares(String prefix) {
-        return Json.read(hawser.admin("shares", Json.write(Order.forPrefix(prefix))), ShareListing.class);
+        return ShareListing.fetch(prefix, arguments -> hawser.admin("shares", arguments));
     }
 
     /** Gives an order, and returns the cluster's answer. */

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
+import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
@@ -9,7 +10,6 @@ import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.ShareListing;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -23,11 +23,15 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Every share of a cluster at one time, held in memory. It has every commit that was confirmed before it was asked for. */
@@ -60,8 +64,12 @@ public final class Cut {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
+        Map<String, Share> handles = new HashMap<>();
         while (true) {
-            openMissing(hawser, listing);
+            openMissing(hawser, listing, handles);
+            if (listing.deletions() > 0) {
+                freshen(hawser, handles);
+            }
             // Objects may have been moved out of a share just before it was deleted, so a cut without it must be later
             // than that.
             var snapshot = (RawSnapshot) hawser.snapshot();
@@ -74,11 +82,18 @@ public final class Cut {
             // A share whose deletion has only begun may still take commits, until its group has heard.
             Optional<ShareListing.Item> dying =
                     before.shares().stream().filter(ShareListing.Item::deleting).findFirst();
-            boolean metDeletion = dying.isPresent() || listing.deletions() != before.deletions();
-            if (metDeletion) {
+            // A deletion that has begun since then does no harm if the snapshot still has the share. It is then part of
+            // the cut.
+            Set<String> staying = live(listing).map(ShareListing.Item::name).collect(Collectors.toSet());
+            List<ShareListing.Item> leaving = live(before)
+                    .filter(share -> !staying.contains(share.name()))
+                    .toList();
+            boolean metDeletion = dying.isPresent() || listing.deletions() - before.deletions() != leaving.size();
+            if (dying.isPresent() || listing.deletions() != before.deletions()) {
                 listedAtNanos = System.nanoTime();
             }
-            List<ShareCopy> copies = live(listing)
+            metDeletion |= !leaving.stream().allMatch(share -> holds(snapshot, share));
+            List<ShareCopy> copies = Stream.concat(live(listing), leaving.stream())
                     .filter(share -> holds(snapshot, share))
                     .map(share -> snapshot.reader(share.name()).base())
                     .toList();
@@ -88,7 +103,7 @@ public final class Cut {
             if (!snapshot.unavailableShares().isEmpty()) {
                 obstacle = "the share " + snapshot.unavailableShares().get(0) + " is unavailable";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
-            } else if (copies.size() < live(listing).count()) {
+            } else if (!live(listing).allMatch(share -> holds(snapshot, share))) {
                 obstacle = "new shares are created faster than they can be opened";
             } else if (!isFresh || metDeletion) {
                 obstacle = dying.map(share -> "the deletion of the share " + share.name() + " has not finished")
@@ -110,7 +125,7 @@ public final class Cut {
         // Unlike an operator's command, this waits out a directory that is without a leader, and fails during a
         // restore.
         hawser.list(NO_NAME);
-        return Json.read(hawser.admin("shares", "{}"), ShareListing.class);
+        return ShareListing.fetch("", arguments -> hawser.admin("shares", arguments));
     }
 
     private static Stream<ShareListing.Item> live(ShareListing listing) {
@@ -165,7 +180,24 @@ public final class Cut {
         }
     }
 
-    private static void openMissing(Hawser hawser, ShareListing listing) {
+    /** An open waits for a view that is later than its call, which saves waiting for the next probe while more shares are deleted. */
+    private static void freshen(Hawser hawser, Map<String, Share> handles) {
+        var snapshot = (RawSnapshot) hawser.snapshot();
+        Optional<String> smallest = handles.keySet().stream()
+                .filter(snapshot::holds)
+                .min(Comparator.comparingLong(
+                        name -> snapshot.reader(name).base().pages().size()));
+        try {
+            smallest.ifPresent(name -> {
+                Objects.requireNonNull(handles.remove(name)).close();
+                handles.put(name, hawser.open(name));
+            });
+        } catch (NoSuchShareException deleted) {
+            // The next list will not have it.
+        }
+    }
+
+    private static void openMissing(Hawser hawser, ShareListing listing, Map<String, Share> handles) {
         Snapshot snapshot = hawser.snapshot();
         Set<String> unavailable = Set.copyOf(snapshot.unavailableShares());
         List<String> missing = live(listing)
@@ -174,7 +206,8 @@ public final class Cut {
                 .toList();
         for (int from = 0; from < missing.size(); from += SHARES_PER_OPEN) {
             try {
-                hawser.open(missing.subList(from, Math.min(missing.size(), from + SHARES_PER_OPEN)));
+                hawser.open(missing.subList(from, Math.min(missing.size(), from + SHARES_PER_OPEN)))
+                        .forEach(share -> handles.put(share.name(), share));
             } catch (NoSuchShareException deleted) {
                 // The next list will not have it, and the others are opened then.
             }

@@ -94,7 +94,7 @@ public final class Restorer {
             if (missing) {
                 // Another run may have opened the cluster, and an application emptied the range. Then this is refused.
                 // If it is not, the snapshot is from before the opening.
-                hawser.admin("begin-restore", order);
+                hawser.admin("confirm-restore", order);
                 block.objects().forEach(writer::write);
             }
             return missing;

@@ -51,6 +51,14 @@ class CollectionsTest extends TwoProcesses {
     }
 
     @Test
+    void aCounterDoesNotWrapAround() throws Exception {
+        SharedCounter serials = yard.counter("serials");
+        us.run(tx -> serials.set(tx, Long.MAX_VALUE));
+
+        assertAborted(us.runAsync(tx -> serials.add(tx, 1)).join(), AbortReason.OUT_OF_BOUNDS);
+    }
+
+    @Test
     void boundAdmitsExactlyAsManyAsFitAlsoAcrossShares() throws Exception {
         SharedCounter plugs = yard.counter("plugs").bounded(0, 10);
         SharedCounter plugged = berth.counter("plugged");

@@ -314,7 +314,7 @@ public sealed interface Command extends Message {
 
     /**
      * Closes an unused cluster to all but the process that restores a backup, and moves its time past the backup's. While that backup is
-     * being restored it changes nothing, and afterwards it is refused. So the process also uses it to ask whether it may still write.
+     * being restored it changes nothing, and afterwards it is refused.
      */
     record BeginRestore(long backup, long time) implements Command {
         /** Over 30,000 years, and still far from overflow. */
@@ -327,7 +327,7 @@ public sealed interface Command extends Message {
             Refusal.unless(time < MAX_TIME, "no backup has the time %d", time);
             Refusal.unless(backup != 0, "no backup has the number 0");
             Provenance before = directory.provenance();
-            if (before.phase() == Phase.RESTORING && before.backup() == backup) {
+            if (before.isRestoring(backup)) {
                 return state;
             }
             Refusal.unless(

@@ -29,6 +29,10 @@ public record Provenance(Phase phase, long backup, long startTime) {
         return RESTORING_PREFIX + name + (generation == 0 ? "" : "*" + generation);
     }
 
+    public boolean isRestoring(long thatBackup) {
+        return phase == Phase.RESTORING && backup == thatBackup;
+    }
+
     /** Refuses a request that does not suit the phase. */
     public void admit(boolean partOfRestore) {
         if (partOfRestore) {

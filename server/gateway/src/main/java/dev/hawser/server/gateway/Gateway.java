@@ -103,9 +103,9 @@ public final class Gateway {
         return reception.whyClosed() == null;
     }
 
-    /** Returns about how much of the heap its copies of shares take. Any thread may call it. */
+    /** Returns about how much of the heap its copies for applications take. Those for a backup pass, and must not stop the cluster's growth. Any thread may call it. */
     public long dataBytes() {
-        return hub.baseBytes();
+        return hub.applicationsBytes();
     }
 
     /** Returns the load of the processes that have their main session here. Any thread may call it. */

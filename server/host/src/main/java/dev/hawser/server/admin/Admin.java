@@ -76,7 +76,10 @@ public final class Admin {
             case "shares" ->
                 control.client()
                         .refresh(answer.after(latest -> answer.accept(ShareListing.of(
-                                latest.shares(), Objects.toString(order.prefix(), ""), control.paths()))));
+                                latest.shares(),
+                                Objects.toString(order.prefix(), ""),
+                                order.share(),
+                                control.paths()))));
             case "drain" ->
                 submit(new Command.SetStanding(server, Standing.DRAINING), "server " + server + " is draining", call);
             case "undrain" ->
@@ -89,6 +92,14 @@ public final class Admin {
             case "grow" -> grow(directory.layout(), order.groups(), call);
             case "force-rejoin" -> forceRejoin(directory.layout(), order.group(), call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
+            case "confirm-restore" ->
+                control.client()
+                        .refresh(answer.after(latest -> refusing(answer, () -> {
+                            Refusal.unless(
+                                    latest.provenance().isRestoring(order.backup()),
+                                    "the cluster has been restored by another run, and is open");
+                            answer.accept(new Order.Done("restoring", latest.version()));
+                        })));
             case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", call);
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }

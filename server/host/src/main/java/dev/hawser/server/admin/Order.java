@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups how many groups there should be
  * @param backup the number that names a backup, and {@code time} is the time of its cut
  * @param prefix what the names of some shares start with, or null for all
- * @param share the name of one share
+ * @param share the name of one share: the one to move, or the one after which a listing goes on
  */
 public record Order(
         int server,
@@ -37,6 +37,10 @@ public record Order(
 
     public static Order forPrefix(String prefix) {
         return new Order(0, null, 0, 0, 0, prefix, null);
+    }
+
+    public static Order forPage(String prefix, @Nullable String afterShare) {
+        return new Order(0, null, 0, 0, 0, prefix, afterShare);
     }
 
     public static Order forBackup(long backup, long time) {

@@ -43,7 +43,8 @@ public final class SimulatedClient {
             SimulatedProcess process,
             List<String> gateways,
             int bodyLagMicros,
-            ClientTuning tuning) {
+            ClientTuning tuning,
+            boolean operator) {
         this.timeline = cluster.timeline();
         this.process = process;
         this.application = process.newLoop("application", LOOP_LAG_MICROS);
@@ -52,7 +53,7 @@ public final class SimulatedClient {
         Loop connection = process.newLoop("connection", LOOP_LAG_MICROS);
         Executor bodies = bodyLagMicros == 0 ? Runnable::run : process.newLoop("bodies", bodyLagMicros);
         var settings = new ClientSettings(
-                gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, true, true, false, tuning);
+                gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, true, true, operator, tuning);
         this.hawser = HawserClient.start(settings, connection, cluster.links().dialer(process, connection));
     }
 

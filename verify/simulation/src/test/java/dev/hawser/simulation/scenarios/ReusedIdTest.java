@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of all the uses of one id, at most one commits, and whole. A client that breaks the rules harms nobody else. */
 class ReusedIdTest {
@@ -147,6 +148,21 @@ class ReusedIdTest {
         story.passMillis(5_000);
 
         assertThat(counts()).startsWith(1L, 1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-forged-attempt-under-an-honest-id.md",
+            withExceptions = AssertionError.class)
+    void aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter() {
+        Forgery forgery = story.await(second.prepareForgery(List.of("share1")));
+        story.await(forgery.submit(id, "forged"));
+
+        var outcome = story.await(count(first, "share0", "share1"));
+        story.passMillis(1_000);
+
+        long expected = outcome instanceof Outcome.Committed ? 1 : 0;
+        assertThat(counts()).as("the counts after %s", outcome).containsExactly(expected, expected, 0L);
     }
 
     private void assertRefused(CompletableFuture<?> use) {

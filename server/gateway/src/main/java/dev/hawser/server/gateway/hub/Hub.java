@@ -71,6 +71,7 @@ public final class Hub {
     private boolean heardSinceTick;
     private volatile long loggedTime;
     private volatile long baseBytes;
+    private volatile long applicationsBytes;
     private volatile boolean inTouch;
 
     /** What the hub holds. */
@@ -189,6 +190,11 @@ public final class Hub {
         return baseBytes;
     }
 
+    /** Returns the part of that which is not only there for an operator's tool, such as a backup. */
+    public long applicationsBytes() {
+        return applicationsBytes;
+    }
+
     /** Sums up what is held. It must be called on the hub's loop. */
     public Holdings holdings() {
         List<FollowedGroup> inUse =
@@ -281,6 +287,11 @@ public final class Hub {
         ticks++;
         baseBytes = groups.values().stream()
                 .flatMap(group -> group.shares().stream())
+                .mapToLong(HeldShare::baseBytes)
+                .sum();
+        applicationsBytes = groups.values().stream()
+                .flatMap(group -> group.shares().stream())
+                .filter(share -> share.tap().wasUsedByApplications())
                 .mapToLong(HeldShare::baseBytes)
                 .sum();
         room.recount(baseBytes

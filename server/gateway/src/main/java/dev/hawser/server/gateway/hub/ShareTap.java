@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class ShareTap {
     private final int move;
     private final long sealTime;
     private final AtomicInteger holders;
+    private final AtomicBoolean usedByApplications;
     private volatile @Nullable ShareTap successor;
 
     /** The group that the share has left, until there is a window. The share may have yet to come from there. */
@@ -31,10 +33,17 @@ public final class ShareTap {
     private volatile boolean lacksRoom;
 
     ShareTap(int share, GroupProgress progress, int move) {
-        this(share, progress, move, 0, new AtomicInteger());
+        this(share, progress, move, 0, new AtomicInteger(), new AtomicBoolean());
     }
 
-    private ShareTap(int share, GroupProgress progress, int move, long sealTime, AtomicInteger holders) {
+    private ShareTap(
+            int share,
+            GroupProgress progress,
+            int move,
+            long sealTime,
+            AtomicInteger holders,
+            AtomicBoolean usedByApplications) {
+        this.usedByApplications = usedByApplications;
         this.share = share;
         this.progress = progress;
         this.move = move;
@@ -45,7 +54,7 @@ public final class ShareTap {
     /** Ends this tap, and returns its successor. It must be called before the old group's closed time passes the seal. */
     ShareTap moveTo(GroupProgress group, int nextMove, long nextSealTime) {
         publish(null);
-        var next = new ShareTap(share, group, nextMove, nextSealTime, holders);
+        var next = new ShareTap(share, group, nextMove, nextSealTime, holders, usedByApplications);
         next.source = progress;
         successor = next;
         return next;
@@ -130,6 +139,15 @@ public final class ShareTap {
 
     void hold() {
         holders.incrementAndGet();
+    }
+
+    /** Notes that a session holds it which is not an operator's. */
+    public void onUsedByApplication() {
+        usedByApplications.set(true);
+    }
+
+    boolean wasUsedByApplications() {
+        return usedByApplications.get();
     }
 
     boolean isHeld() {

@@ -46,6 +46,7 @@ final class Requests {
     private final Referrals.OfSession referrals;
     private final Budget.Account account;
     private final Loop loop;
+    private final boolean forAnOperator;
     private final int maxOpenShares;
 
     /** The access log has this order already, and needs no second line when it is confirmed. */
@@ -58,9 +59,10 @@ final class Requests {
             FrameStream frames,
             Origins.OfSession origins,
             Referrals.OfSession referrals,
-            int maxOpenShares) {
+            boolean forAnOperator) {
         this.referrals = referrals;
-        this.maxOpenShares = maxOpenShares;
+        this.forAnOperator = forAnOperator;
+        maxOpenShares = forAnOperator ? Shares.MAX_SHARES : MAX_SHARES;
         this.services = services;
         this.caller = caller;
         this.address = address;
@@ -199,7 +201,7 @@ final class Requests {
         } else {
             frames.join(
                     request,
-                    services.hold(shares, caller.identity()),
+                    services.hold(shares, caller.identity(), forAnOperator),
                     views,
                     services.catalog().bookmark());
         }

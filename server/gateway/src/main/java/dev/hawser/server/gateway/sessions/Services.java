@@ -13,12 +13,14 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
 import dev.hawser.server.gateway.frames.Pacer;
+import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What a lane's sessions work with. */
@@ -58,9 +60,15 @@ record Services(
     }
 
     /** Has the hub keep the shares for a session of the identity. */
-    List<OpenShare> hold(List<ShareEntry> shares, Identity identity) {
-        return shares.stream()
-                .map(share -> new OpenShare(share, routes.hub().hold(share), identity.may(Right.WRITE, share.name())))
-                .toList();
+    List<OpenShare> hold(List<ShareEntry> shares, Identity identity, boolean forAnOperator) {
+        List<OpenShare> held = new ArrayList<>();
+        for (ShareEntry share : shares) {
+            ShareTap tap = routes.hub().hold(share);
+            if (!forAnOperator) {
+                tap.onUsedByApplication();
+            }
+            held.add(new OpenShare(share, tap, identity.may(Right.WRITE, share.name())));
+        }
+        return held;
     }
 }

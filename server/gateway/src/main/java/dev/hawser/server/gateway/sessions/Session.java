@@ -11,7 +11,6 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.directory.Shares;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -81,21 +80,14 @@ final class Session implements Caller {
                 services.counts(),
                 bookmarks,
                 hello.view(),
-                services.hold(shares, identity),
+                services.hold(shares, identity, hello.operator()),
                 !shortcut);
         this.committer = services.commits().newCommitter(this);
         this.turnTaker = services.turns().newTaker(this);
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
         this.referrals = services.referrals().newSession(!shortcut && !operators, frames, this::send);
-        this.requests = new Requests(
-                services,
-                this,
-                address,
-                frames,
-                origins,
-                referrals,
-                operators ? Shares.MAX_SHARES : Requests.MAX_SHARES);
+        this.requests = new Requests(services, this, address, frames, origins, referrals, operators);
     }
 
     /** Takes a message that came in so many bytes. */

@@ -3,8 +3,10 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.store.claims.Stakes;
 import dev.hawser.server.store.claims.Stakes.Stake;
 import dev.hawser.server.store.log.Obstacle;
@@ -27,6 +29,13 @@ final class Escrow {
     private long lowest;
     private long highest;
 
+    /** What the counter may be after those of the newcomer's writes that have been followed. */
+    private long ownLowest;
+
+    private long ownHighest;
+    private long ownDelta;
+    private boolean overwritten;
+
     Escrow(GroupState state, int share, Key key) {
         this.share = share;
         this.key = key;
@@ -44,6 +53,8 @@ final class Escrow {
             lowest = plus(lowest, Math.min(delta, 0));
             highest = plus(highest, Math.max(delta, 0));
         }
+        ownLowest = lowest;
+        ownHighest = highest;
     }
 
     /** Checks a newcomer's own bounds. */
@@ -53,6 +64,29 @@ final class Escrow {
             return Obstacle.lasting(Denial.Reason.OUT_OF_BOUNDS, share, key);
         }
         return bounds.min() <= lowest && highest <= bounds.max() ? null : Obstacle.passing(share, key);
+    }
+
+    /** Takes the newcomer's next write to the counter, and checks that it cannot wrap around. */
+    @Nullable
+    Obstacle follow(Write write) {
+        if (write instanceof Change.Add add) {
+            boolean lowWraps = wraps(ownLowest, add.delta());
+            boolean highWraps = wraps(ownHighest, add.delta());
+            // Its adds together are one stake, so their sum must fit too.
+            if ((lowWraps && highWraps) || (!overwritten && wraps(ownDelta, add.delta()))) {
+                return Obstacle.lasting(Denial.Reason.OUT_OF_BOUNDS, share, key);
+            } else if (lowWraps || highWraps) {
+                return Obstacle.passing(share, key);
+            }
+            ownLowest += add.delta();
+            ownHighest += add.delta();
+            ownDelta += add.delta();
+        } else if (write instanceof Change.Put || write instanceof Change.Delete) {
+            ownLowest = Counter.valueOf(((Change) write).applyTo(null));
+            ownHighest = ownLowest;
+            overwritten = true;
+        }
+        return null;
     }
 
     /** Tells whether a newcomer's adds leave the bounds of all the prepared attempts safe. */
@@ -71,22 +105,25 @@ final class Escrow {
     }
 
     /** Bounds concern the value before their own attempt's add, so that add is taken out again. */
-    private boolean holdsBeside(Guard.Between bounds, long ownDelta, long newDelta) {
+    private boolean holdsBeside(Guard.Between bounds, long heldDelta, long newDelta) {
         long low = plus(lowest, Math.min(newDelta, 0));
         long high = plus(highest, Math.max(newDelta, 0));
         if (low == Long.MIN_VALUE || high == Long.MAX_VALUE) {
             return false;
         }
-        return bounds.min() <= low - Math.min(ownDelta, 0) && high - Math.max(ownDelta, 0) <= bounds.max();
+        return bounds.min() <= low - Math.min(heldDelta, 0) && high - Math.max(heldDelta, 0) <= bounds.max();
     }
 
     /** Adds, stopping at the ends of the range. */
     private static long plus(long value, long delta) {
-        long sum = value + delta;
-        boolean overflowed = ((value ^ sum) & (delta ^ sum)) < 0;
-        if (!overflowed) {
-            return sum;
+        if (!wraps(value, delta)) {
+            return value + delta;
         }
         return delta < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+
+    private static boolean wraps(long value, long delta) {
+        long sum = value + delta;
+        return ((value ^ sum) & (delta ^ sum)) < 0;
     }
 }

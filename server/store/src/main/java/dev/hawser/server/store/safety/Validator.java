@@ -167,6 +167,14 @@ public final class Validator {
                 return Obstacle.passing(part.share(), write.key());
             }
         }
+        for (int i = 0; !addedTo.isEmpty() && i < part.writes().size(); i++) {
+            Write write = part.writes().get(i);
+            Escrow escrow = escrows.get(write.key());
+            Obstacle obstacle = escrow == null ? null : escrow.follow(write);
+            if (obstacle != null) {
+                return obstacle;
+            }
+        }
         return null;
     }
 }

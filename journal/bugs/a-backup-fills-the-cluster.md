@@ -1,0 +1,13 @@
+# A backup makes the cluster refuse commits
+
+Reports: S6. Harm: broken promise. State: fixed.
+
+**How it showed.** A backup's copies took over half the heap of its gateway, and all growth in the cluster was refused meanwhile.
+
+**Cause.** Those copies counted as the gateway's data.
+
+**Fix.** A copy that only operators' sessions have held does not count towards a full cluster. It still counts towards the gateway's own limit on copies.
+
+**Cost.** None.
+
+**Test.** `CopiesForABackupTest`, whose operator's case failed before the fix.
