@@ -201,11 +201,13 @@ inline voteFor(candidate) {
 #define MAY_LOSE (SIZE(amnesiacs | ONLY(_pid)) <= AT_ONCE)
 #endif
 
-/* A bound: the first leader makes all changes, and commits them, before anybody stands or restarts. */
+/* A bound: the first leader makes and commits all changes, then the disks are lost, and then one server stands. */
 #ifdef MOVE_FIRST
-#define IN_TROUBLE (changes == CHANGES && chosen == made || termsLed > ONLY(1))
+#define MAY_FAIL (changes == CHANGES && chosen == made)
+#define MAY_STAND (losses == LOSSES && servers[0].term < 2 && servers[1].term < 2 && servers[2].term < 2 && servers[3].term < 2)
 #else
-#define IN_TROUBLE true
+#define MAY_FAIL true
+#define MAY_STAND true
 #endif
 
 #ifdef READMIT_ON_AN_OLD_ENTRY
@@ -239,7 +241,7 @@ active [SERVERS] proctype Replica() {
 end:
     do
     :: atomic { /* Stand, in any later term, after a poll that is taken to have reached everybody. */
-        IN_TROUBLE && me.term < TERMS && me.log > 0 && HAS(MY_VOTERS, _pid) && MAY_BACK(me.log) ->
+        MAY_STAND && me.term < TERMS && me.log > 0 && HAS(MY_VOTERS, _pid) && MAY_BACK(me.log) ->
         select (e : me.term + 1 .. TERMS);
         d_step { printf("%d stands\n", _pid); follow(e); me.role = CANDIDATE; me.sameRun = ONLY(SERVERS) - 1; voteFor(me); e = 0 }
     }
@@ -359,9 +361,9 @@ end:
         directorysFloor = POSITION(me.commit)
     }
 #endif
-    :: d_step { IN_TROUBLE && restarts < RESTARTS -> restarts++; restart() }
+    :: d_step { MAY_FAIL && restarts < RESTARTS -> restarts++; restart() }
     :: atomic { /* Restart with an old or empty disk. */
-        IN_TROUBLE && restarts < RESTARTS && losses < LOSSES && MAY_LOSE ->
+        MAY_FAIL && restarts < RESTARTS && losses < LOSSES && MAY_LOSE ->
         select (e : 0 .. me.log);
         d_step {
             if

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.MemoryDisk;
+import dev.hawser.replication.harness.Network;
 import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.log.Operation;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.message.Message;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -198,6 +202,83 @@ class MovingTest {
         assertThat(cluster.leader(0)).isEmpty();
         cluster.node(4).start();
         cluster.commit(1);
+    }
+
+    @Test
+    void aLearnerWithTheBestLogDoesNotStopEveryElection() {
+        Node first = cluster.node(1);
+        Node second = cluster.node(2);
+        first.replica().moveTowards(List.of(1, 2, 4));
+        cluster.runMillis(500);
+        // The promotion of server 4 stays in the log of server 1.
+        cluster.network().isolate(1);
+        first.replica().moveTowards(List.of(1, 2, 4));
+        // The entry that opens the next term reaches only server 4, and not the new leader's own disk.
+        cluster.network().drop(packet -> packet.to() == 3 && packet.message() instanceof Message.Append);
+        List<Network.Packet> sent = cluster.network().watch();
+        cluster.await("server 2 to stand", () -> sent.stream()
+                .anyMatch(packet -> packet.message() instanceof Message.VoteRequest request
+                        && request.ballot() == Message.Ballot.ELECTION));
+        second.walLoop().pauseFor(1_000_000);
+        cluster.runMillis(200);
+
+        second.restart();
+        cluster.network().heal();
+        cluster.runMillis(60_000);
+
+        cluster.commit(1);
+    }
+
+    @Test
+    void aLearnerThatIsAddedAgainCatchesUpThoughAnOldAcknowledgementComesLate() {
+        Node leader = cluster.node(1);
+        List<Network.Packet> late = new ArrayList<>();
+        cluster.network().drop(packet -> packet.from() == 4 && packet.message() instanceof Message.Ack && !late.add(packet));
+        leader.replica().moveTowards(List.of(1, 2, 4));
+        cluster.runMillis(500);
+        cluster.moveTo(0, List.of(1, 2, 3));
+        cluster.network().heal();
+        cluster.commit(cluster.settings().checkpointEntries() * 2 - 12);
+        cluster.node(4).discardAndStartAfresh(0);
+
+        cluster.network().isolate(4);
+        leader.replica().moveTowards(List.of(1, 2, 4));
+        cluster.network().deliver(late.get(0));
+        cluster.runMillis(50);
+        cluster.network().heal();
+
+        cluster.moveTo(0, List.of(1, 2, 4));
+    }
+
+    @Test
+    void aColdStartGoesOnThoughMembersChangedInsideALongCommandAcrossTheLibrarysSnapshot() {
+        int interval = 400;
+        var roomy = new Cluster(1, 4, 3, 1, ReplicationSettings.tiny().withCheckpointsAfter(1 << 20, interval)).start();
+        Node leader = roomy.node(1);
+        roomy.network().isolate(3);
+        roomy.commit((int) (interval - 43 - leader.status().appliedIndex()));
+
+        // The command has 50 parts, of which two are appended at a time. The last is never committed.
+        roomy.network()
+                .drop(packet -> packet.message() instanceof Message.Append append
+                        && append.entries().stream()
+                                .anyMatch(entry -> entry.index() > interval
+                                        && entry.operation() instanceof Operation.Part part
+                                        && part.last()));
+        leader.walLoop().delayEachTask(2_000);
+        leader.propose(0, 50 * 4_300);
+        roomy.await("the library's snapshot", () -> leader.status().appliedIndex() >= interval - 1);
+        leader.replica().moveTowards(List.of(1, 2, 4));
+        roomy.await("the learner", () -> !leader.status().learners().isEmpty());
+        leader.replica().moveTowards(List.of(1, 2, 3));
+        roomy.runMillis(100);
+
+        roomy.network().heal();
+        leader.restart();
+        roomy.node(2).restartWith(new MemoryDisk());
+        roomy.node(3).restart();
+
+        roomy.commit(1);
     }
 
     @Test

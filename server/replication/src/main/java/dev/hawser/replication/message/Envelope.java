@@ -39,7 +39,8 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
         SPOILED,
         REPLACED,
         INQUIRY,
-        HOLDING
+        HOLDING,
+        ABSTENTION
     }
 
     public boolean rejoining() {
@@ -85,6 +86,8 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             out.writeEnum(Kind.INQUIRY);
         } else if (message instanceof Message.Holding holding) {
             out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()).writeBoolean(holding.hasLog());
+        } else if (message instanceof Message.Abstention abstention) {
+            out.writeEnum(Kind.ABSTENTION).writeLong(abstention.round());
         } else if (message instanceof Message.Offer offer) {
             writeBeat(offer.beat(), out.writeEnum(Kind.OFFER));
             offer.last().write(out);
@@ -138,6 +141,7 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             case REPLACED -> new Message.Replaced(in.readLong());
             case INQUIRY -> new Message.Inquiry();
             case HOLDING -> new Message.Holding(in.readBoolean(), in.readBoolean());
+            case ABSTENTION -> new Message.Abstention(in.readLong());
             case OFFER ->
                 new Message.Offer(
                         readBeat(in), Position.read(in), Terms.read(in), in.readVarint(), Position.readIndex(in));

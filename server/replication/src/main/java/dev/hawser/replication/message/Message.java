@@ -44,6 +44,9 @@ public sealed interface Message {
 
     record Vote(long round, int term, boolean granted) implements Message {}
 
+    /** Neither a vote nor a refusal. It counts towards an election in which all must agree, and the library never sees it. */
+    record Abstention(long round) implements Message {}
+
     /** Asks a follower whose log ends here to stand for election at once. */
     record TakeOver(Position last) implements Message {}
 

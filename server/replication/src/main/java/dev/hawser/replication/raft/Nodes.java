@@ -24,9 +24,9 @@ final class Nodes {
     private Nodes() {}
 
     /** A follower stays loyal to a silent leader for less than the election timeout, so that the first to stand can win. */
-    static RaftConfig config(ReplicationSettings settings, long snapshotIndex, int capacity) {
+    static RaftConfig config(ReplicationSettings settings, long snapshotIndex, long lastIndex, int capacity) {
         return RaftConfig.newBuilder()
-                .setCommitCountToTakeSnapshot(snapshotInterval(settings.checkpointEntries(), snapshotIndex))
+                .setCommitCountToTakeSnapshot(snapshotInterval(settings.checkpointEntries(), snapshotIndex, lastIndex))
                 .setMaxPendingLogEntryCount(capacity)
                 .setAppendEntriesRequestBatchSize(MAX_ENTRIES_PER_APPEND)
                 .setLeaderHeartbeatPeriodSecs(1)
@@ -40,10 +40,12 @@ final class Nodes {
     /**
      * The library takes a snapshot at each multiple of the interval, and keeps a tenth of an interval before it. If it
      * does not have that many entries, it corrupts its log. So the first multiple must be far enough from the start.
+     * It must also lie beyond the entries that the node starts with. Among those it could fall inside a command that
+     * cannot end before a follower has caught up, who would need a checkpoint from there.
      */
-    private static int snapshotInterval(int least, long snapshotIndex) {
+    private static int snapshotInterval(int least, long snapshotIndex, long lastIndex) {
         int interval = least;
-        while (interval - snapshotIndex % interval <= interval / 10 + 1) {
+        while (interval - snapshotIndex % interval <= Math.max(interval / 10 + 1, lastIndex - snapshotIndex)) {
             interval++;
         }
         return interval;

@@ -89,7 +89,7 @@ public final class Raft {
                 ? new Members(List.of(Model.NOBODY), List.of())
                 : from.members();
         long index = from.last().index();
-        RaftConfig config = Nodes.config(settings, index, log.capacity());
+        RaftConfig config = Nodes.config(settings, index, log.last().index(), log.capacity());
         earlierCommitIndex = Math.max(earlierCommitIndex, index);
         handover = CompletableFuture.completedFuture(null);
         ports = new Ports(log, disk, loyaltyMillis(config), () -> opening);

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The votes of one round, on their way to the library, which counts them. A rejoining replica may have lost entries and
@@ -62,19 +63,21 @@ final class Ballots {
         return startMicros;
     }
 
-    /** Takes a vote that was granted, and returns the votes that the library may now see, by voter. */
-    Map<Integer, Message.Vote> admit(int voter, Envelope envelope, Message.Vote vote) {
+    /** Takes a vote that was granted, or null for an abstention, and returns the votes that the library may now see, by voter. */
+    Map<Integer, Message.Vote> admit(int voter, Envelope envelope, Message.@Nullable Vote vote) {
         boolean startedInTime =
                 ballot == Message.Ballot.POLL || Objects.equals(knownIncarnations.get(voter), envelope.incarnation());
         if (!members.voters().contains(voter) || (envelope.rejoining() && !startedInTime)) {
             return Map.of();
         }
         note(voter, envelope.incarnation(), envelope.rejoining(), envelope.incomplete());
-        votes.put(voter, vote);
+        if (vote != null) {
+            votes.put(voter, vote);
+        }
         if (isUnanimous()) {
             return votes;
         }
-        return candidateIsRejoining || envelope.rejoining() ? Map.of() : Map.of(voter, vote);
+        return vote == null || candidateIsRejoining || envelope.rejoining() ? Map.of() : Map.of(voter, vote);
     }
 
     /** Returns the voters that are incomplete, if they are enough to have lost a commit, and otherwise nobody. */

@@ -141,7 +141,10 @@ final class Election {
             return;
         }
         Message.Vote vote = raft.vote(candidate, term, request);
-        if (isPoll || !vote.granted()) {
+        if (!vote.granted() && (isPoll ? term > raft.term() : term == raft.term()) && abstains(request.last())) {
+            // The library has taken an election's term, which must be durable as for a vote.
+            context.sendWhenSynced(candidate, new Message.Abstention(request.round()));
+        } else if (isPoll || !vote.granted()) {
             context.send(candidate, vote);
         } else {
             context.sendWhenSynced(candidate, vote);
@@ -156,18 +159,42 @@ final class Election {
             return;
         }
         if (vote.granted()) {
-            if (context.turnsAway(voter, envelope, raft.log().admissions())) {
-                return;
-            }
-            Map<Integer, Message.Vote> admitted = round.admit(voter, envelope, vote);
-            prepareOpening(round.electors());
-            admitted.forEach((from, granted) -> raft.onVote(from, round.ballot(), granted));
-            reportLoss(round);
+            count(round, voter, envelope, vote);
         } else if (round.ballot() == Ballot.POLL) {
             onRefusal(envelope.term());
         } else {
             raft.onVote(voter, round.ballot(), vote);
         }
+    }
+
+    void onAbstention(int voter, Envelope envelope, Message.Abstention abstention) {
+        Ballots round = ballots;
+        if (round != null && abstention.round() == round.round() && round.term() == raft.term()) {
+            count(round, voter, envelope, null);
+        }
+    }
+
+    private void count(Ballots round, int voter, Envelope envelope, Message.@Nullable Vote vote) {
+        if (context.turnsAway(voter, envelope, raft.log().admissions())) {
+            return;
+        }
+        Map<Integer, Message.Vote> admitted = round.admit(voter, envelope, vote);
+        prepareOpening(round.electors());
+        admitted.forEach((from, granted) -> raft.onVote(from, round.ballot(), granted));
+        reportLoss(round);
+    }
+
+    /**
+     * A replica that is no voter by its own log never stands, so it must not refuse everybody for having the best log.
+     * It acknowledged what follows the entry that set its members without a vote, so if any of that was committed, a
+     * majority of the voters has it, and they refuse a candidate without it.
+     */
+    private boolean abstains(Position candidatesLast) {
+        if (raft.members().voters().contains(context.self) || leader() != 0) {
+            return false;
+        }
+        Position since = raft.log().positionAt(Math.max(raft.membersIndex(), raft.commitIndex()));
+        return since != null && !candidatesLast.isBefore(since);
     }
 
     /** The library does not learn a later term from a poll that is refused, and would repeat that poll for ever. */

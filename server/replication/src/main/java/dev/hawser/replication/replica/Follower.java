@@ -309,7 +309,8 @@ final class Follower {
 
     /** Offers a checkpoint, if there is one that will do, and tells whether it did. */
     private boolean offer(Raft.Request latest, boolean again) {
-        StoredCheckpoint checkpoint = checkpointer.toOffer(neededIndex);
+        // The follower could never answer a beat that begins after the checkpoint.
+        StoredCheckpoint checkpoint = checkpointer.toOffer(Math.max(neededIndex, latest.previous().index()));
         if (checkpoint == null || (checkpoint.index() == offeredIndex && !again)) {
             return false;
         }

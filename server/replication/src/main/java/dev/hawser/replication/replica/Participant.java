@@ -113,6 +113,8 @@ final class Participant implements Raft.Sender {
             election.onRequest(from, envelope, request);
         } else if (message instanceof Message.Vote vote) {
             election.onVote(from, envelope, vote);
+        } else if (message instanceof Message.Abstention abstention) {
+            election.onAbstention(from, envelope, abstention);
         } else if (message instanceof Message.Append
                 || message instanceof Message.Beat
                 || message instanceof Message.Offer) {

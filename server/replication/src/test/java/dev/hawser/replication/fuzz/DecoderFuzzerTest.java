@@ -43,6 +43,7 @@ class DecoderFuzzerTest {
                 new Message.TakeOver(POSITION),
                 new Message.Readmit(-7, 9),
                 new Message.Replaced(-7),
+                new Message.Abstention(-5),
                 new Message.Inquiry(),
                 new Message.Holding(true, false),
                 new Message.Offer(

@@ -41,6 +41,7 @@ class FormerVoterTest {
         story.passMillis(3_000);
         assertThat(operator.replica(former, group).filter(status -> status.role() == Role.LEADER))
                 .isEmpty();
+        story.cluster.retire(former);
         story.recoverAndJudge(client);
     }
 }
