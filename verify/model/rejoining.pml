@@ -226,7 +226,11 @@ inline found() {
     for (i : 0 .. SERVERS - 1) {
         if
         :: i < FOUNDERS -> servers[i].term = 1; servers[i].voted = true; servers[i].log = 1
+#ifdef MOVE_FIRST
+        :: else -> servers[i].term = 1; servers[i].log = 1 /* A learner that has caught up. */
+#else
         :: else -> servers[i].rejoining = true; servers[i].madeAtStart = 1
+#endif
         fi
     }
     i = 0

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class CheckpointReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointReceiver.class);
     private static final int WINDOW_PIECES = 2;
-    private static final int HURRIED_WINDOW_PIECES = 8;
+    static final int HURRIED_WINDOW_PIECES = 8;
     private static final int PACE_DIVISOR = 4;
 
     /** A large checkpoint comes faster, or the leader would have to replace it before it had arrived. */

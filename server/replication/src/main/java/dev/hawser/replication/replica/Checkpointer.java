@@ -3,6 +3,7 @@ package dev.hawser.replication.replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointFiles;
 import dev.hawser.replication.checkpoint.StoredCheckpoint;
+import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.raft.HeapLog;
 import java.util.function.Consumer;
@@ -121,6 +122,13 @@ final class Checkpointer {
     /** Tells whether no checkpoint can include the index until more than this is committed. */
     boolean isStuckBefore(long index, long commitIndex) {
         return player.index() == commitIndex && !canInclude(index);
+    }
+
+    /** Returns what part of the log an entry fills, if the log may grow as far as it does for a follower that is fetching. */
+    double shareOfLog(Entry entry) {
+        return Math.max(
+                1.0 / context.settings.checkpointEntries(),
+                (double) entry.sizeBytes() / (SERVING_LOG_FACTOR * thresholdBytes()));
     }
 
     /** Notes that a checkpoint's file is damaged, and tells whether that is news. */

@@ -14,7 +14,9 @@ import java.util.Arrays;
 final class CommandQueue {
     private static final int WINDOW_ENTRY_SIZES = 16;
 
+    private final Context context;
     private final Raft raft;
+    private final Checkpointer checkpointer;
     private final int entryBytes;
     private final int spareRoom;
     private final int windowEntries;
@@ -25,9 +27,13 @@ final class CommandQueue {
     private final ArrayDeque<Entry> window = new ArrayDeque<>();
     private long windowBytes;
     private int cutOffset;
+    private boolean resting;
 
-    CommandQueue(Raft raft, ReplicationSettings settings) {
+    CommandQueue(Context context, Raft raft, Checkpointer checkpointer) {
+        ReplicationSettings settings = context.settings;
+        this.context = context;
         this.raft = raft;
+        this.checkpointer = checkpointer;
         this.entryBytes = settings.entryBytes();
         // A full log is emptied by a checkpoint, which needs commits, which may need entries that open new terms.
         this.spareRoom = settings.checkpointEntries() / 4;
@@ -38,19 +44,34 @@ final class CommandQueue {
         commands.add(command);
     }
 
-    /** Appends as much as the window allows, given the index up to which entries are committed and synced. */
-    void append(long settledIndex) {
+    /**
+     * Appends as much as the window allows.
+     *
+     * @param settledIndex the index up to which entries are committed and synced
+     * @param leastFillMicros the least time in which the log may fill, or 0
+     */
+    void append(long settledIndex, long leastFillMicros) {
         while (!window.isEmpty() && window.getFirst().index() <= settledIndex) {
             windowBytes -= window.removeFirst().sizeBytes();
         }
         while (!commands.isEmpty()
+                && !resting
                 && windowBytes < (long) WINDOW_ENTRY_SIZES * entryBytes
                 && window.size() < windowEntries
                 && logHasRoom()) {
             Entry entry = raft.replicate(nextPart());
             window.add(entry);
             windowBytes += entry.sizeBytes();
+            if (leastFillMicros > 0) {
+                rest((long) (leastFillMicros * checkpointer.shareOfLog(entry)));
+            }
         }
+    }
+
+    private void rest(long micros) {
+        resting = true;
+        context.loop.schedule(
+                Math.min(micros, context.settings.heartbeatMicros()), () -> context.step(() -> resting = false));
     }
 
     /** A checkpoint has to wait for the end of a command, so a command that has begun may use the spare room. */

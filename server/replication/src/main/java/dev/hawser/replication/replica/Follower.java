@@ -36,6 +36,7 @@ final class Follower {
     private final Checkpointer checkpointer;
     private final long openingIndex;
     private final int server;
+    private final CatchUp catchUp;
 
     private @Nullable Long incarnation;
     private boolean rejoining;
@@ -75,6 +76,7 @@ final class Follower {
         this.checkpointer = checkpointer;
         this.openingIndex = openingIndex;
         this.server = server;
+        this.catchUp = new CatchUp(context);
         this.heardAtMicros = context.listenedMicros();
     }
 
@@ -139,6 +141,7 @@ final class Follower {
             neededIndex = 0;
             offeredIndex = 0;
             resends = 0;
+            catchUp.end();
             forgetFlights();
         }
     }
@@ -185,6 +188,15 @@ final class Follower {
             hasMismatched = true;
             raft.onMismatch(server, raft.term(), mismatch);
         }
+    }
+
+    void onFetch(Message.Fetch fetch) {
+        catchUp.onFetch(fetch.offset());
+    }
+
+    /** See {@link CatchUp#leastFillMicros}. */
+    long leastFillMicros() {
+        return catchUp.leastFillMicros();
     }
 
     void onRequest(Raft.Request latest) {
@@ -262,6 +274,9 @@ final class Follower {
     void tick() {
         long now = context.listenedMicros();
         long heartbeatMicros = context.settings.heartbeatMicros();
+        if (isFit() || !wasHeardWithin(context.settings.stuckMicros())) {
+            catchUp.end();
+        }
         // Only a follower that has answered since gets the entries again. A dead one gets nothing but beats.
         if (sentIndex > ackedIndex
                 && heardAtMicros > progressAtMicros
@@ -313,6 +328,9 @@ final class Follower {
         StoredCheckpoint checkpoint = checkpointer.toOffer(Math.max(neededIndex, latest.previous().index()));
         if (checkpoint == null || (checkpoint.index() == offeredIndex && !again)) {
             return false;
+        }
+        if (checkpoint.index() != offeredIndex) {
+            catchUp.onOffer();
         }
         offeredIndex = checkpoint.index();
         transmit(new Message.Offer(

@@ -32,6 +32,9 @@ final class Leadership {
     /** When the disk last made progress, or had nothing to do. */
     private long syncedAtMicros;
 
+    /** See {@link CatchUp}. */
+    private long leastFillMicros;
+
     private long seenCommitIndex;
     private long committedAtTick;
     private long committedTwoTicksAgo;
@@ -48,7 +51,7 @@ final class Leadership {
         this.term = raft.term();
         this.checkpointer = checkpointer;
         this.electors = electors;
-        this.commands = new CommandQueue(raft, context.settings);
+        this.commands = new CommandQueue(context, raft, checkpointer);
         this.openingIndex = raft.log().last().index();
         trackMembers();
     }
@@ -170,6 +173,7 @@ final class Leadership {
         }
         renewRequests();
         followers.values().forEach(Follower::tick);
+        leastFillMicros = followers.values().stream().mapToLong(Follower::leastFillMicros).max().orElse(0);
         committedTwoTicksAgo = committedAtTick;
         committedAtTick = raft.commitIndex();
         if (context.listenedMicros() >= handoverEndMicros && !raft.isHandingOver()) {
@@ -189,7 +193,7 @@ final class Leadership {
         }
         commit();
         if (successor == 0) {
-            commands.append(Math.min(raft.commitIndex(), syncedIndex));
+            commands.append(Math.min(raft.commitIndex(), syncedIndex), leastFillMicros);
         }
         Position last = raft.log().last();
         // The library would wait a heartbeat if the log were not committed yet, and fail if the successor lacked some.

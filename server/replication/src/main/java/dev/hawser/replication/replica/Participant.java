@@ -132,6 +132,10 @@ final class Participant implements Raft.Sender {
             }
         } else if (message instanceof Message.Fetch fetch) {
             checkpointer.onFetch(from, fetch);
+            Follower follower = leadership == null ? null : leadership.linkTo(from);
+            if (follower != null) {
+                follower.onFetch(fetch);
+            }
         } else if (message instanceof Message.Piece piece) {
             receiver.onPiece(from, piece);
         } else if (leadership != null) {

@@ -1,0 +1,15 @@
+# A replica fetches checkpoints for ever
+
+Reports: K16. Harm: hang. State: fixed.
+
+**How it showed.** With tiny sizes, 2 MB of data and one writer of small commits, an empty replica was not ready after a minute. It was ready 1.3 s after the writer had stopped.
+
+**Cause.** A checkpoint is of use only until the log after it has filled. If a fetch took longer than that, the leader offered a newer one, and the follower began again.
+
+**Fix.** The log cannot simply be kept, as it is in the heap, and the library trims its own by count. So the leader gives the follower time (`CatchUp`). If a hurried fetch is overtaken although pieces were arriving, the leader spaces its entries
+so that the log takes twice as long to fill, and doubles that at each further failure. It stops when the follower has caught up, falls silent, or gets no pieces.
+
+**Cost.** While a replica is in that state, its group's commits wait for their turn: by the shipped numbers some milliseconds for each batch, and 100 ms at most. A fetch that outlasts 100,000 entries at that slowest pace, which is nearly three hours, or a
+log of four times the usual size at 5 MB/s, still never ends. The shipped sizes were not tried.
+
+**Test.** `OvertakenCheckpointTest`, the first reproduction.
