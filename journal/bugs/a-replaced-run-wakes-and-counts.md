@@ -16,4 +16,5 @@ as it would have done a moment earlier. A late message of a dead run can make th
 A replica that an operator has forced is trusted without an entry until a leader has admitted it.
 
 **Test.** `TwinTest`, of which four stories failed before the fix, and `StormTest.noConfirmedCommandIsLostWhileAServerRunsBesideItsStandIn`, of which 31 seeds in 400 did.
+On real servers, with an empty and with a copied folder for the stand-in, only one side now confirms commits, and the old run exits once the network has healed.
 `LeadingTest` and `DecoderFuzzerTest` build their messages and headers with the new fields.

@@ -22,8 +22,10 @@ A sole voter whose own volume is rolled back is the same case, also just after i
 Two empty disks among four voters need a force. No format changes.
 
 **Test.** In `MovingTest`: `aMoveWaitsForAVoterThatStaysAndIsAway`, `aVoterIsNotRemovedWhileOneThatStaysHasNotHeardOfTheNewcomer`, `twoEmptyDisksOfFourElectNobody` and `theFloorKeepsOldDisksAloneFromRevivingTheGroup`. `FormerVoterTest` has the fresh read.
-The expected failure is `MovingTest.volumesThatAreAllRolledBackDoNotReviveTheGroupThoughNoNewerServerIsInReach`. `rejoining.pml` has the rules under `FORMER_VOTERS` and `DIRECTORY`.
+The expected failure is `MovingTest.volumesThatAreAllRolledBackDoNotReviveTheGroupThoughNoNewerServerIsInReach`. `rejoining.pml` has the rules under `FORMER_VOTERS` and `DIRECTORY`. Its case with four servers covers only one move, followed by two lost disks and one election.
+On real servers the move of the first reproduction now waits for server 1, and the former sole voter serves nothing.
 
 `newDisksCannotReviveTheGroupBeforeItsMoveHasSettled` and `theFloorKeepsOneNewDiskFromRevivingTheGroupWithAnOldOne` made the move that is now refused. They reach the same state by two moves that are allowed: an absentee that knows only
 the founders, one present and one former voter with the same lost disks as before, and the newcomers down. Their assertions are the same.
 `DirectoryTest.emptyDisksDoNotHelpAnAbsenteeReviveAGroupAsItOnceWas` and `emptyDisksThatHearOnlyFromTheAbsenteeDoNotHelpItEither` changed in the same way.
+`RemovingAServerTest` has five replicas instead of three, with which its move may still go on without the sleeper.

@@ -216,9 +216,11 @@ class MovingTest {
         // The entry that opens the next term reaches only server 4, and not the new leader's own disk.
         cluster.network().drop(packet -> packet.to() == 3 && packet.message() instanceof Message.Append);
         List<Network.Packet> sent = cluster.network().watch();
-        cluster.await("server 2 to stand", () -> sent.stream()
-                .anyMatch(packet -> packet.message() instanceof Message.VoteRequest request
-                        && request.ballot() == Message.Ballot.ELECTION));
+        cluster.await(
+                "server 2 to stand",
+                () -> sent.stream()
+                        .anyMatch(packet -> packet.message() instanceof Message.VoteRequest request
+                                && request.ballot() == Message.Ballot.ELECTION));
         second.walLoop().pauseFor(1_000_000);
         cluster.runMillis(200);
 
@@ -233,7 +235,8 @@ class MovingTest {
     void aLearnerThatIsAddedAgainCatchesUpThoughAnOldAcknowledgementComesLate() {
         Node leader = cluster.node(1);
         List<Network.Packet> late = new ArrayList<>();
-        cluster.network().drop(packet -> packet.from() == 4 && packet.message() instanceof Message.Ack && !late.add(packet));
+        cluster.network()
+                .drop(packet -> packet.from() == 4 && packet.message() instanceof Message.Ack && !late.add(packet));
         leader.replica().moveTowards(List.of(1, 2, 4));
         cluster.runMillis(500);
         cluster.moveTo(0, List.of(1, 2, 3));

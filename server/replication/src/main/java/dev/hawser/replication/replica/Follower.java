@@ -274,7 +274,9 @@ final class Follower {
     void tick() {
         long now = context.listenedMicros();
         long heartbeatMicros = context.settings.heartbeatMicros();
-        if (isFit() || !wasHeardWithin(context.settings.stuckMicros())) {
+        // One that is merely slower than its group gets through its checkpoints, and must not hold the others back.
+        boolean getsOn = !rejoining && ackedIndex >= offeredIndex;
+        if (getsOn || !wasHeardWithin(context.settings.stuckMicros())) {
             catchUp.end();
         }
         // Only a follower that has answered since gets the entries again. A dead one gets nothing but beats.
@@ -325,7 +327,8 @@ final class Follower {
     /** Offers a checkpoint, if there is one that will do, and tells whether it did. */
     private boolean offer(Raft.Request latest, boolean again) {
         // The follower could never answer a beat that begins after the checkpoint.
-        StoredCheckpoint checkpoint = checkpointer.toOffer(Math.max(neededIndex, latest.previous().index()));
+        StoredCheckpoint checkpoint =
+                checkpointer.toOffer(Math.max(neededIndex, latest.previous().index()));
         if (checkpoint == null || (checkpoint.index() == offeredIndex && !again)) {
             return false;
         }

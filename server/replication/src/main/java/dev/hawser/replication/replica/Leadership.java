@@ -173,7 +173,10 @@ final class Leadership {
         }
         renewRequests();
         followers.values().forEach(Follower::tick);
-        leastFillMicros = followers.values().stream().mapToLong(Follower::leastFillMicros).max().orElse(0);
+        leastFillMicros = followers.values().stream()
+                .mapToLong(Follower::leastFillMicros)
+                .max()
+                .orElse(0);
         committedTwoTicksAgo = committedAtTick;
         committedAtTick = raft.commitIndex();
         if (context.listenedMicros() >= handoverEndMicros && !raft.isHandingOver()) {

@@ -12,26 +12,27 @@ import org.junit.jupiter.api.Test;
 class RemovingAServerTest {
     @Test
     void aLeaderThatHasBeenDeposedEndsNoMove() {
-        var story = new Scenario(3, 4, 1);
+        // With three replicas, no move would go on without the sleeper.
+        var story = new Scenario(5, 6, 1);
         var operator = new Operator(story);
         SimulatedServer sleeper = story.leaderOf("share0");
-        assertThat(operator.status().groups().get(1).wanted()).containsExactly(1, 2, 3);
+        assertThat(operator.status().groups().get(1).wanted()).containsExactly(1, 2, 3, 4, 5);
         assertThat(sleeper.id()).isEqualTo(1);
         cutOffInGroupOne(story, 1);
         sleeper.process().stall("store-0", Micros.ofSeconds(60));
         story.passMillis(3_000);
-        operator.order("drain", Order.forServer(3));
+        operator.order("drain", Order.forServer(5));
         story.passMillis(15_000);
         assertThat(operator.replica(story.cluster.server(2), 1).orElseThrow().voters())
-                .containsExactlyInAnyOrder(1, 2, 4);
+                .containsExactlyInAnyOrder(1, 2, 3, 4, 6);
 
-        // The voters that the sleeper remembers are wanted again, but server 3 cannot get its copy.
-        cutOffInGroupOne(story, 3);
-        operator.order("undrain", Order.forServer(3));
-        operator.order("remove", Order.forServer(4));
+        // The voters that the sleeper remembers are wanted again, but server 5 cannot get its copy.
+        cutOffInGroupOne(story, 5);
+        operator.order("undrain", Order.forServer(5));
+        operator.order("remove", Order.forServer(6));
         story.passMillis(50_000);
 
-        assertThat(operator.status().servers()).anyMatch(server -> server.id() == 4);
+        assertThat(operator.status().servers()).anyMatch(server -> server.id() == 6);
     }
 
     private static void cutOffInGroupOne(Scenario story, int server) {
