@@ -36,7 +36,7 @@ plus the cluster's start time, so that a restored cluster begins above all in it
 
 These were found by reading.
 
-- A late copy of the command that created a share brought it back. The command now names the highest id that its sender knew, and does nothing if a higher one has been deleted. That needs no state.
+- A late copy of the command that created a share brought it back. The command now names the highest id that its sender knew, and does nothing if a higher one has been deleted. That needs no state. (It was not enough, and [tickets](bugs/late-orders.md) have replaced it.)
 - `Delete` and `Reopen` by name could reach a successor. `Reopen` would have applied the new share's net change to the old share's copy. Both name ids.
 - An open with `create` first checked that the shares which the identity may not create exist, and then asked to create all. A deletion in between would have let a reader create one.
 - A backup could take a cut from before objects were moved out of a share, and leave that share out because it had been deleted since. It now starts again after any deletion, and waits for one that has not finished.

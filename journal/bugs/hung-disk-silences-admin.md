@@ -10,4 +10,4 @@ Reports: H5. Harm: hang. State: fixed.
 
 **Cost.** One more thread in each server.
 
-**Test.** `AilingDiskTest.aServerWhoseDiskHangsStillTellsTheStatus`, which is the first reproduction, and failed before the fix.
+**Test.** `AilingDiskTest.aServerWhoseDiskHangsStillTellsTheStatus`, which is the first reproduction, and failed before the fix. On a real server whose fsync hangs, `status` and `drain` now answer.

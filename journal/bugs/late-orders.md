@@ -15,9 +15,10 @@ A caller that gets no answer after confirming is told that the order may take ef
 An open is no order. So for those 5 s, a deletion whose caller has timed out can still strike a share that somebody has just opened, with `open` or `create`.
 The checks of rights, and of how many shares a session has open, are still made by each gateway alone.
 
-**Cost.** An order takes one more round trip to the gateway and one more entry in the directory's log, and always makes a new version of the directory. Opening shares that exist costs nothing more.
+**Cost.** An order takes one more round trip to the gateway and one more entry in the directory's log, and always makes a new version of the directory. Of operators' commands that overlap, one wins each round, and the others are sent again. Opening shares that exist costs nothing more.
 A `create` whose share is deleted before it could be opened now fails as unavailable, where it used to create the share a second time.
 The clients' protocol has `Ticket` and `Confirm`, and `Delete` has a name. The directory's log and checkpoint, and `ForceRejoin` between servers, have changed.
 
 **Test.** `LateOrdersTest`, all of whose stories failed before the fix, and `ForcingTest.aForceThatIsHeldUpForLongIsIgnored`, which did too. `OrdersTest` and `orders.test.ts` hold the rules. The simulation's echoes and stale servers now replay orders as well.
+On real servers, the first reproductions of the late `remove`, `move` and `create` no longer show. Seeds 360557, 7104440, 7105914 and 7107619 pass, but any change to the messages makes a seed another run.
 The hostile clients now confirm their orders, or those would no longer reach the directory.

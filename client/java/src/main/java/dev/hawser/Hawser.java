@@ -239,7 +239,8 @@ public interface Hawser extends AutoCloseable {
      * Runs an operator's command, such as {@code status}, and returns its answer as JSON. Blocks.
      *
      * @param argumentsJson a JSON object, {@code {}} if the command takes nothing
-     * @throws HawserException with the cluster's explanation, if the command fails
+     * @throws UnavailableException if no answer came. The command may have taken effect, or may still, but not after a later one has
+     * @throws HawserException with the cluster's explanation, if the command is refused. It then has no effect
      */
     String admin(String command, String argumentsJson);
 

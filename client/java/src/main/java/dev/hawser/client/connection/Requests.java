@@ -88,8 +88,9 @@ public final class Requests {
         } else {
             request.cancel();
             Problem problem = failed.problem();
-            request.onFailure.accept(
-                    isPassing(problem) ? new Problem(problem.code(), request.withDoubt(problem.text())) : problem);
+            // Each gateway judges rights alone, and another may have accepted a copy of the order.
+            boolean isOpen = isPassing(problem) || problem.code() == Problem.Code.FORBIDDEN;
+            request.onFailure.accept(isOpen ? new Problem(problem.code(), request.withDoubt(problem.text())) : problem);
         }
     }
 

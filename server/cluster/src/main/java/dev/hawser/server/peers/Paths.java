@@ -282,12 +282,6 @@ public final class Paths implements Mesh {
         return heard != null && heard.heartbeat().heap() == Heap.Level.ROOMY;
     }
 
-    /** Returns the number of the server's present run, or 0 if it is down. */
-    public long runOf(int server) {
-        Heard heard = ifUp(server);
-        return heard == null ? 0 : heard.heartbeat().run();
-    }
-
     /** Takes a heartbeat, which may be this server's own. */
     public void onHeartbeat(int server, ToServer.Alive heartbeat) {
         long now = monotonicMicros.getAsLong();
