@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
+import dev.hawser.Snapshot;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
@@ -16,6 +17,7 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,9 +62,12 @@ class LostHistoryTest {
     @EnumSource
     void aProcessThatRunsOnIsClosedAndCommitsNothingOnWhatWasLost(Loss loss) {
         SimulatedClient old = connectWithABox();
+        List<Snapshot> watched = new ArrayList<>();
+        old.hawser().watch(old.loop(), (snapshot, changes) -> watched.add(snapshot));
         lose(loss, () -> move(old, "A-2"));
 
         assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
+        assertThat(watched.get(watched.size() - 1).unavailableShares()).containsExactly("yard");
 
         assertIsClosedAndShowsNothing(old);
         assertThat(entries(connect())).containsOnlyKeys("A-1");
