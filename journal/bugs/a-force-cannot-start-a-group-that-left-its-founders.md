@@ -10,4 +10,4 @@ Reports: R11. Harm: hang. State: fixed.
 
 **Cost.** None. If the only log that is left is so old that most of its voters are gone, the group does not start from it, and not without it. The operator must stop that server, or empty it, and force again.
 
-**Test.** `ForcingTest.aGroupThatHasLeftItsFoundersStartsFromEmptyDisks` and `soDoesAGroupWithOneReplica`. `emptyReplicasDoNotFoundAGroupAnewBesideOneThatHasItsLog` guards the fix itself. On real servers the first reproduction now starts.
+**Test.** `ForcingTest.aGroupThatHasLeftItsFoundersStartsFromEmptyDisks` and `soDoesAGroupWithOneReplica`, which failed before the fix. `emptyReplicasDoNotFoundAGroupAnewBesideOneThatHasItsLog` guards the fix itself. On real servers the first reproduction now starts.

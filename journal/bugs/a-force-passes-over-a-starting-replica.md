@@ -12,5 +12,5 @@ A replica that lacks no data waits too, for one election timeout. One that finds
 **Cost.** Two new messages between replicas. A force takes half a second longer. It waits for ever for a server that answers but whose disk hangs in the checkpoint, so the operator must stop that one.
 A server that is still reading its log does not answer yet, and `status` shows it as down.
 
-**Test.** `ForcingTest.aForcedGroupWaitsForASoundReplicaThatIsReadingItsCheckpoint`, `aSecondForceDoesNotEndThatWait` and `staleReplicasWaitForOneThatIsReadingItsCheckpointToo`.
+**Test.** `ForcingTest.aForcedGroupWaitsForASoundReplicaThatIsReadingItsCheckpoint`, `aSecondForceDoesNotEndThatWait` and `staleReplicasWaitForOneThatIsReadingItsCheckpointToo`. All failed before the fix, and the first is the first reproduction.
 `RejoiningTest.aReplicaWithCommitsThatAForcedGroupLostStops` now runs for 6 s instead of 3 s before it expects the loss that it sets up. Its empty replica was forced before it had noted that it was empty, and so had skipped the 4.5 s. What the test asserts is the same.

@@ -13,4 +13,4 @@ The first version went on until every follower had caught up. A server that was 
 **Cost.** While a replica is in that state, its group's commits wait for their turn: by the shipped numbers some milliseconds for each batch, and 100 ms at most. A fetch that outlasts 100,000 entries at that slowest pace, which is nearly three hours, or a
 log of four times the usual size at 5 MB/s, still never ends. The shipped sizes were not tried.
 
-**Test.** `OvertakenCheckpointTest`, the first reproduction.
+**Test.** `OvertakenCheckpointTest`, the first reproduction, which failed before the fix.

@@ -14,16 +14,17 @@ Group 0 goes by the newest directory that has been heard. Noticing copied folder
 **What cannot be fixed.** Let group 0's voters be 1, 2 and 3 at time *t*, and let two be replaced later. Roll all three volumes back to *t*, and let no other server be reachable. Now take a second cluster that lost power at *t*.
 The three servers hold the same bytes in both, and can get only each other's messages, so they act alike. The second cluster has lost nothing and must serve, so the first serves too. Only one of its present voters has lost a disk.
 We checked this argument, and it holds for any rule that sees only the folders and the messages. It takes something from outside: a counter that cannot be rolled back, or an operator's consent at every cold start.
-A sole voter whose own volume is rolled back is the same case, also just after it was replaced and before the directory has heard so.
+The first contact with a newer server [stops the fork](two-histories-of-the-directory-mix.md), and destroys nothing.
+A sole voter whose own volume is rolled back, with no server in reach that knows better, is the same case, also just after it was replaced and before the directory has heard so.
 
 **For users.** If the volumes of all servers that once held the directory are rolled back to snapshots, and no server with a newer directory is in reach, they serve the old state as if they had only lost power.
 
 **Cost.** A move waits while a voter that stays is down, until that one is back or is removed. A cold start of a data group, or a restart of its sole voter, waits for group 0, and each start of a replica adds one read of the directory.
 Two empty disks among four voters need a force. No format changes.
 
-**Test.** In `MovingTest`: `aMoveWaitsForAVoterThatStaysAndIsAway`, `aVoterIsNotRemovedWhileOneThatStaysHasNotHeardOfTheNewcomer`, `twoEmptyDisksOfFourElectNobody` and `theFloorKeepsOldDisksAloneFromRevivingTheGroup`. `FormerVoterTest` has the fresh read.
+**Test.** In `MovingTest`: `aMoveWaitsForAVoterThatStaysAndIsAway`, `aVoterIsNotRemovedWhileOneThatStaysHasNotHeardOfTheNewcomer`, `twoEmptyDisksOfFourElectNobody` and `theFloorKeepsOldDisksAloneFromRevivingTheGroup`. `FormerVoterTest` has the fresh read. All five failed before the fix.
 The expected failure is `MovingTest.volumesThatAreAllRolledBackDoNotReviveTheGroupThoughNoNewerServerIsInReach`. `rejoining.pml` has the rules under `FORMER_VOTERS` and `DIRECTORY`. Its case with four servers covers only one move, followed by two lost disks and one election.
-On real servers the move of the first reproduction now waits for server 1, and the former sole voter serves nothing.
+On real servers the move of the first reproduction now waits for server 1, and the former sole voter serves nothing. When server 1 was let back for the move, old or empty folders on 2 and 3 then revived nothing.
 
 `newDisksCannotReviveTheGroupBeforeItsMoveHasSettled` and `theFloorKeepsOneNewDiskFromRevivingTheGroupWithAnOldOne` made the move that is now refused. They reach the same state by two moves that are allowed: an absentee that knows only
 the founders, one present and one former voter with the same lost disks as before, and the newcomers down. Their assertions are the same.

@@ -10,4 +10,4 @@ Reports: K46. Harm: hang. State: fixed.
 
 **Cost.** None. If a group is forced while its replicas know only an older floor, its next cold start may need one more force, which loses nothing.
 
-**Test.** `RejoiningTest.aGroupThatWasForcedBelowItsFloorTakesAStandInWithoutAnotherForce`.
+**Test.** `RejoiningTest.aGroupThatWasForcedBelowItsFloorTakesAStandInWithoutAnotherForce`, which failed before the fix.
