@@ -6,7 +6,7 @@ Reports: L1 X11. Harm: crash. State: fixed.
 
 **Cause.** A frame keeps its shares as they were when it began, until its last byte has left. Nothing added those old states up, or ended a session for them.
 
-**Fix.** The hub counts what it replaces in each share (`Turnover`), so it can say how much of an old state is in the heap for a frame alone. `OldCopies` gives all frames of a gateway one budget: a fifth of the heap, and less when data leaves less. Frames get room in the order in which they are expected to end, and one that gets none loses its session, and is told why. So on equal links the oldest download finishes, a quick client is not kept out, and one that has stopped goes first.
+**Fix.** The hub counts what it replaces in each share (`Turnover`), so it can say how much of an old state is in the heap for a frame alone. `OldCopies` gives all frames of a gateway one budget: a fifth of the heap, and less when data leaves less. Frames get room in the order in which they are expected to end, and one that gets none loses its session, and is told why. So on equal links the oldest download finishes, a quick client is not kept out, and one that has stopped goes first. Frames of under a second are left out: at first they were not, and a quick client's passing frame could end a download that was nearly done.
 
 **Cost.** A slow link whose shares change by more than the budget during its download must start again, and may never finish while that goes on. It used to finish if the server survived.
 

@@ -1,12 +1,16 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.lane.Outlet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a session's frame a part at a time, as its link takes them and the lane's other sessions leave time. */
 final class FrameWriter {
+    /** All younger frames together keep only what was overwritten in that time. That must not cost a long download its room. */
+    private static final long YOUNG_MICROS = Micros.ofSeconds(1);
+
     private final Loop loop;
     private final Pacer pacer;
     private final Outlet outlet;
@@ -36,7 +40,8 @@ final class FrameWriter {
     }
 
     OldCopies.@Nullable Claim claim(long session) {
-        return underWay == null ? null : underWay.claim(session, loop.nowMicros() - beganMicros);
+        long ageMicros = loop.nowMicros() - beganMicros;
+        return underWay == null || ageMicros < YOUNG_MICROS ? null : underWay.claim(session, ageMicros);
     }
 
     void goOn() {
