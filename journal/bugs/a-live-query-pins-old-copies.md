@@ -11,3 +11,5 @@ Reports: T8. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `live-queries.test.ts`, "neither a live query nor a waiting transaction keeps an old copy alive", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person found the same in Java: see [that bug](a-java-live-query-misses-doubts.md).

@@ -6,8 +6,10 @@ Reports: K26. Harm: lost data. State: fixed.
 
 **Cause.** Neither was treated as an edit, though a built record is one everywhere else.
 
-**Fix.** `update` edits each field as `put` does. Elements have no identity, so an edit that drops one and adds a built one is refused with a `TypeError` if the dropped one has a field that no added one names. TypeScript has no declared fields, so that stands in for Java's unknown fields. An array that is changed inside a record that was read still replaces the stored one, as that record does.
+**Fix.** `update` edits each field as `put` does. Elements have no identity, so an edit that drops one and adds a built one is refused with a `TypeError` if the dropped one has a field that no added one names. TypeScript has no declared fields, so that stands in for Java's unknown fields.
 
 **Cost.** An update of a nested object, and a put of an array of built records, now read the key. A program that replaces an element by one without an optional field must name that field with null, or use `overwrite`.
 
 **Test.** `edits.test.ts`, "an update keeps the nested fields" and "an element that is rebuilt without one of its fields is refused", which failed before the fix. The report had no reproduction.
+
+**Review.** A second person broke it in four ways. An object or array that was assigned inside a record that was read lost its unknown fields, and is now an edit of what that field had. A copy of one element hid that another was rebuilt, so the fields are now counted. Adding an element threw if another was changed in place, or was copied with a nested record. And the check took time by the square of the list's length. Six tests in `edits.test.ts` failed before those fixes. It is still a guess: an edit that drops one element, copies a second and rebuilds a third is taken to have dropped the one with the field.

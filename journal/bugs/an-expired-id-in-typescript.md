@@ -8,6 +8,8 @@ Reports: B1. Harm: wrong answer. State: fixed.
 
 **Fix.** Nothing is sent while the last answered probe or hello was sent over a minute ago. Before each run, an id that the library made is replaced if it is over a minute old, or over ten while a turn is held. No attempt is open then. The call keeps its rank.
 
-**Cost.** `tx.id` may differ between runs. The first call after a pause waits for a pulse. An id from `newTransactionId` never changes, so one that was made just after a long pause is refused as invalid.
+**Cost.** `tx.id` may differ between runs. The first call after a pause waits for a pulse.
 
 **Test.** `stale-copies.test.ts`, "after a long pause nothing is sent until the time is known" and "a call that has long waited for a change", which failed before the fix. The report had no reproduction for TypeScript.
+
+**Review.** A second person showed that `newTransactionId` still gave an expired id just after a pause. It now estimates the time, [as Java does](id-is-born-expired.md). It also keeps 250,000 unused ids as Java does, where the 10,001st made the first count as used. Two tests in `stale-copies.test.ts` failed before those fixes.

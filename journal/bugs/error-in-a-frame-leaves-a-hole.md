@@ -11,3 +11,5 @@ Reports: C2. Harm: lost data. State: fixed.
 **Cost.** A connection that meets a full heap is now closed, and the application must connect again. Each call and task costs a few more small objects.
 
 **Test.** `UnexpectedErrorTest`, all of which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person showed that a frame which turns out to be malformed while it is being kept did not close the connection, though its time had been taken. It now does, and `UnexpectedErrorTest.norIsOneThatTurnsOutToBeMalformedAtItsEnd` failed before. From reading, no listener, supplier or body of the application can close the connection by throwing.

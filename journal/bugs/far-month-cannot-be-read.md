@@ -11,3 +11,5 @@ Reports: C18. Harm: lost data. State: fixed.
 **Cost.** None.
 
 **Test.** `MappingTest.datesOfEveryYearComeBack`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person sent years from the least to the greatest through the parsers of the other dates, with odd zones and offsets. All came back.

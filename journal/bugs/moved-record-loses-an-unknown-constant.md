@@ -11,3 +11,5 @@ Reports: C5. Harm: lost data. State: fixed.
 **Cost.** An old program cannot write its default over an unknown constant with `put`. It takes `overwrite` with a built record, or `update`.
 
 **Test.** `VersionsTest.anUnknownConstantSurvivesAConstructorThatGivesADefault`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person read it, and found no other way inside a record. A constant that is copied alone was still lost: see [that bug](an-unknown-constant-copied-alone.md).

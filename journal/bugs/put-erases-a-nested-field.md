@@ -11,3 +11,5 @@ Reports: K3. Harm: lost data. State: fixed.
 **Cost.** Such puts are no longer blind, and so can conflict and run again. Flat records stay blind. For each enum field, a blind put calls the record's constructor once more, to learn its default.
 
 **Test.** `UnknownFieldsRaceTest`, the first reproduction, and `VersionsTest.aPutThatCouldKeepANestedPartReadsThoughItsSnapshotShowsNone`. Both failed before the fix.
+
+**Review.** A second person found that a blind put tries the record's constructor with an unknown constant, so one that asserts its enum failed every put. That is mended, and `VersionsTest.aConstructorThatAssertsItsEnumDoesNotFailAPut` failed before. Reading each codec showed no other way to the loss.

@@ -10,6 +10,6 @@ Reports: K43. Harm: broken promise. State: partly fixed.
 
 **Cost.** None.
 
-**Test.** `kept-places.test.ts`, "a turn that meets a doubt keeps its place" and "a quick call does not wait in its process behind a slow one", which failed before the fix. `routes.test.ts`, "a process whose given gateway has died", is expected to fail. The body of 10 s has no test.
+**Test.** `kept-places.test.ts`, "a turn that meets a doubt keeps its place" and "a quick call does not wait in its process behind a slow one", which failed before the fix. `routes.test.ts`, "a process whose given gateway has died", is expected to fail, and so is `long-transactions.test.ts`, "a process keeps its session through a body of over 10 s".
 
 **For users.** The TypeScript client reconnects only to the gateways that it was given, and a transaction's body that runs for 10 s makes it reconnect.

@@ -11,3 +11,5 @@ Reports: K12. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `deleted-share.test.ts`, "such an attempt is resolved while its deadline lasts", which failed before the fix. The test before it expected the early unknown. It now lets the deadline pass with no answer, and expects the same outcome. The report had no reproduction for TypeScript.
+
+**Review.** A second person found that the fix caused [a wrong answer](a-call-takes-its-rivals-commit.md), which is mended. The older test that was changed is as strict.

@@ -11,3 +11,5 @@ Reports: K12. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `DeletedShareAnswersTest.aCommitWhoseVerdictWasLostBeforeTheDeletionIsReportedOnceTheProcessIsBack`, the first reproduction, and one in `OutcomesTest`. Both failed before the fix. A story in `DeletedShareTest` pinned the bug, and now demands the commit. The audit's excuse `lostItsShare` is gone.
+
+**Review.** A second person found that the fix caused [a wrong answer](a-call-takes-its-rivals-commit.md), which is mended. The older test that was changed is as strict.

@@ -6,7 +6,6 @@ import {
   AbortedError,
   CommittedNotInViewError,
   HawserError,
-  InDoubtError,
   NoSuchShareError,
   OutcomeUnknownError,
   RefusedError,
@@ -20,7 +19,7 @@ import type { ShareCopy } from './view/share-copy.js';
 import type { ShareIdentity } from './view/share-identity.js';
 import { type Changes, copyBefore, type ReadContext, type Snapshot } from './view/snapshot.js';
 import type { Unsubscribe } from './watch/listeners.js';
-import { LiveQuery } from './watch/live-query.js';
+import { LiveQuery, type QueryResult } from './watch/live-query.js';
 import { parseId, type TransactionId } from './wire/id.js';
 
 const DEFAULT_DEADLINE_MS = 10_000;
@@ -205,9 +204,10 @@ export class Hawser {
     return this.#engine.calls.run(body, { ...options, deadlineMs });
   }
 
-  /** Returns an id to store before its transaction is run, so that the outcome can be resolved after a crash. */
+  /** Returns an id to store before its transaction is run, so that the outcome can be resolved after a crash. Outcomes are kept from now on. */
   newTransactionId(): TransactionId {
-    return this.#engine.ids.mintForLater();
+    const { ids, connection } = this.#engine;
+    return ids.mintForLater(connection.clusterTime);
   }
 
   /** Finds out what became of a transaction, and makes that final. Ask again if the answer is `unknown`. */
@@ -260,26 +260,39 @@ export class Hawser {
   }
 
   /**
-   * Gives the listener the query's result now, and again whenever something that the query read has changed.
-   *
-   * @param onNoResult is given what the query threw on meeting a doubt or an unavailable share. Stop showing the last result then, as
-   * it does not fit those of other queries. The listener is called again when there is a new one.
+   * Gives the listener the query's result now, and again whenever something that the query read has changed. While the query has no
+   * result, as when it meets a doubt or an unavailable share, the listener is given undefined. Stop showing the last result then,
+   * as it does not fit those of other queries.
    */
+  liveQuery<T>(query: (context: ReadContext) => T, listener: (result: T | undefined) => void): Unsubscribe;
+  /** Does the same, but while there is no result it gives `onNoResult` what the query threw, and does not call the listener. */
   liveQuery<T>(
     query: (context: ReadContext) => T,
     listener: (result: T) => void,
-    onNoResult = (obstacle: unknown): void => {
-      if (!(obstacle instanceof InDoubtError)) throw obstacle;
-    },
+    onNoResult: (obstacle: unknown) => void,
+  ): Unsubscribe;
+  liveQuery<T>(
+    query: (context: ReadContext) => T,
+    listener: (result: T) => void,
+    onNoResult: (obstacle: unknown) => void = () => listener(undefined as T),
   ): Unsubscribe {
     const live = new LiveQuery(query);
-    let delivered: unknown;
-    const refresh = () => {
-      const result = live.resultIn(this.snapshot());
+    let delivered: QueryResult<T> | undefined;
+    const deliver = (result: QueryResult<T>) => {
       if (result === delivered) return;
       delivered = result;
       if ('obstacle' in result) onNoResult(result.obstacle);
       else listener(result.value);
+    };
+    const refresh = () => {
+      let result;
+      try {
+        result = live.resultIn(this.snapshot());
+      } catch (failure) {
+        if (delivered && !('obstacle' in delivered)) deliver({ obstacle: failure });
+        throw failure;
+      }
+      deliver(result);
     };
     refresh();
     return this.watch(refresh);

@@ -115,6 +115,14 @@ test('such an attempt is resolved while its deadline lasts', async () => {
   }
 });
 
+test('and does not take the commit of a process that has adopted its id for its own', async () => {
+  const { gateway, outcome } = await loseVerdict();
+
+  await gateway.resolved(2, 150, 2 ** 30 + 1);
+
+  expect(await outcome).toMatchObject({ status: 'refused', reason: 'invalid' });
+});
+
 test.for(['comes', 'is late'])(
   'a caller that is told of a deletion gets a new share when the notice %s',
   async (notice) => {

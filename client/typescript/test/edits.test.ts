@@ -1,5 +1,6 @@
-import { expect, test } from 'vitest';
+import { describe, expect, test } from 'vitest';
 import type { SharedMap, Transaction } from '../src/index.js';
+import { encodeOver, encodeValue } from '../src/values/values.js';
 import { useCluster } from './support/cluster.js';
 
 // An old program edits objects in which a newer one has stored a field that the old one does not know.
@@ -70,4 +71,69 @@ test('elements can be copied, added and dropped, and a field can be removed by n
   await change((parcels) => parcels.slice(1));
   expect(await change(([first, second]) => [{ ...first, kg: 4 }, second!])).toEqual([explosive({ kg: 4 }), heavy]);
   expect(await change(([, second]) => [{ kg: 5, hazard: null }, second!])).toEqual([{ kg: 5 }, heavy]);
+});
+
+describe('with two parcels, of which the first has fields that this program does not know', () => {
+  interface Parcel {
+    kg: number;
+    cargo?: object;
+  }
+  const stored = () => ({ lid: explosive(light), parcels: [explosive({ kg: 1, cargo: explosive(light) }), heavy] });
+  type Box = { lid: object; parcels: Parcel[] };
+
+  async function edit(share: string, change: (box: Box) => unknown, how: 'put' | 'overwrite' = 'put') {
+    const hawser = await cluster.connect();
+    const boxes: Boxes = (await hawser.create(share)).map('boxes');
+    await hawser.transact((tx) => boxes.put(tx, 'a', stored()));
+    return hawser.transact((tx) => {
+      const box = boxes.require(tx, 'a') as Box;
+      boxes[how](tx, 'a', change(box) ?? box);
+      return boxes.require(tx, 'a');
+    });
+  }
+  const rebuild = (box: Box) => void (box.parcels = box.parcels.map(({ kg, cargo }) => ({ kg: kg + 1, cargo })));
+
+  test('an element that is rebuilt inside a record that was read is refused', async () => {
+    await expect(edit('in-read', rebuild)).rejects.toThrow("'hazard'");
+  });
+
+  test('a record that is built inside one that was read is an edit of what that had', async () => {
+    expect(await edit('lid', (box) => void (box.lid = heavy))).toEqual({ ...stored(), lid: explosive(heavy) });
+  });
+
+  test('overwrite keeps and refuses nothing of it', async () => {
+    const box = await edit('overwritten', (box) => (rebuild(box), void (box.lid = heavy)), 'overwrite');
+
+    expect(box).toEqual({ lid: heavy, parcels: [{ kg: 2, cargo: explosive(light) }, { kg: 3 }] });
+  });
+
+  test('one that is changed in place can be put beside a new one', async () => {
+    const box = await edit('in-place', ({ parcels }) => ((parcels[0]!.kg = 7), { parcels: [...parcels, light] }));
+
+    expect(box).toMatchObject({ parcels: [explosive({ kg: 7 }), heavy, light] });
+  });
+
+  test('so can a copy, whose nested record was read', async () => {
+    const added = { kg: 8, cargo: heavy };
+    const box = await edit('copied', ({ parcels }) => ({ parcels: [{ ...parcels[0], kg: 7 }, parcels[1], added] }));
+
+    expect(box).toMatchObject({ parcels: [{ kg: 7, cargo: explosive(light) }, heavy, added] });
+  });
+});
+
+test('a copy of one element does not vouch for another that is rebuilt', () => {
+  const stored = encodeValue([explosive(light), explosive(heavy)]);
+
+  expect(() => encodeOver([explosive({ kg: 3 }), { kg: 4 }], stored)).toThrow("'hazard'");
+});
+
+test('the time to check a list does not grow with the square of its length', () => {
+  let looks = 0;
+  const counted = (record: object) =>
+    new Proxy(record, { getPrototypeOf: (target) => (looks++, Object.getPrototypeOf(target)) });
+  const parcels = (firstKg: number) => Array.from({ length: 500 }, (_, i) => ({ kg: firstKg + i }));
+
+  encodeOver(parcels(1000).map(counted), encodeValue(parcels(0)));
+
+  expect(looks).toBeLessThan(50 * 500);
 });

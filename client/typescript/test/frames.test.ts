@@ -216,7 +216,7 @@ test('a commit in doubt hides its keys, and appears in all its shares at once', 
 
   await gateway.entry(2, 380, endDoubt, putSlot('b', 'arrived'));
   await gateway.endFrame(400);
-  expect(seen).toEqual([['left', 'arrived']]);
+  expect(seen).toEqual([undefined, ['left', 'arrived']]);
 });
 
 test('half a commit that came inside a copy is not shown', async () => {

@@ -1,7 +1,7 @@
 import { setImmediate as nextTask } from 'node:timers/promises';
 import { setFlagsFromString } from 'node:v8';
 import { runInNewContext } from 'node:vm';
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import type { ReadContext } from '../src/index.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
@@ -34,6 +34,39 @@ test('a listener is told when a doubt takes its result away, though no value has
   await gateway.endFrame(400);
 
   expect(heard).toEqual(['box', 'InDoubtError', 'box']);
+});
+
+test('a listener that is given alone is told so with undefined', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const heard: unknown[] = [];
+  hawser.liveQuery(
+    (now) => yard.keys(now),
+    (slots) => heard.push(slots),
+  );
+
+  await gateway.entry(YARD, 250, doubtOn('a'));
+  await gateway.endFrame(300);
+
+  expect(heard).toEqual([[], undefined]);
+});
+
+test('a result is also taken away when the query begins to throw', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const logged = vi.spyOn(console, 'error').mockImplementation(() => {});
+  onTestFinished(() => logged.mockRestore());
+  await gateway.entry(YARD, 150, putSlot('a', 'box'));
+  await gateway.endFrame(200);
+  const heard: unknown[] = [];
+  hawser.liveQuery(
+    (now) => yard.require(now, 'a'),
+    (box) => heard.push(box),
+  );
+
+  await gateway.entry(YARD, 250, { kind: 'delete', key: putSlot('a', '').key });
+  await gateway.endFrame(300);
+
+  expect(heard).toEqual(['box', undefined]);
+  expect(logged).toHaveBeenCalledOnce();
 });
 
 test('a query that catches doubts runs again when any of them ends', async () => {

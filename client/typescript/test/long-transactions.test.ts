@@ -1,4 +1,5 @@
 import { expect, test, vi } from 'vitest';
+import { WebSocket } from 'ws';
 import type { Transaction, TransactionId } from '../src/index.js';
 import { firstDistinct } from '../src/transaction/claims.js';
 import type { Claim } from '../src/wire/attempt.js';
@@ -30,6 +31,21 @@ test('a transaction that says it is long runs its body once among rivals, and it
 
   expect(outcome).toMatchObject({ status: 'committed', runs: 1 });
   expect(await rival.transact((tx) => numbers.get(tx, 'n'))).toBe(51);
+});
+
+// This is still open. See journal/bugs/turns-and-gateways-in-typescript.md.
+test.fails('a process keeps its session through a body of over 10 s', async () => {
+  const openSocket = vi.fn((url: string) => new WebSocket(url));
+  const planner = await cluster.connect({ openSocket, shortcuts: 'never' });
+  const numbers = (await planner.create('silent')).map<number>('numbers');
+  openSocket.mockClear();
+
+  await planner.transact((tx) => {
+    numbers.put(tx, 'n', 1);
+    if (tx.run === 1) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 12_000);
+  });
+
+  expect(openSocket).not.toHaveBeenCalled();
 });
 
 test('one that is longer than the operator allows is refused without running', async () => {

@@ -123,3 +123,64 @@ test('a call that has long waited for a change is sent under a new id', async ()
 
   expect(parseId(gateway.sent('submit')[0]!.id).birth).toBeGreaterThanOrEqual(now);
 });
+
+test('an id that the application takes just after a long pause is born at an estimate of the time', async () => {
+  const { hawser } = await ScriptedGateway.start();
+  vi.setSystemTime(Date.now() + 2 * HOUR_MS);
+
+  const [first, second] = [hawser.newTransactionId(), hawser.newTransactionId()];
+
+  expect(first).not.toBe(second);
+  expect(parseId(first).birth / 1000).toBeGreaterThan(2 * HOUR_MS - 61_000);
+  expect(parseId(first).birth / 1000).toBeLessThan(2 * HOUR_MS);
+});
+
+test('such an id can be used at once', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  const now = 2 * HOUR_MS * 1000;
+  vi.setSystemTime(Date.now() + 2 * HOUR_MS);
+  const id = hawser.newTransactionId();
+  const outcome = hawser.tryTransact((tx) => ship.put(tx, 'a', 'box'), { id });
+
+  await pass(250);
+  await gateway.pulseAt(now, gateway.lastProbe);
+  await pass(250);
+  await gateway.commitAll([id], now + 1);
+
+  expect(await outcome).toMatchObject({ status: 'committed', id });
+});
+
+test('a clock that was set ahead spoils no later id', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  vi.setSystemTime(Date.now() + 2 * HOUR_MS);
+  hawser.newTransactionId();
+
+  await pass(250);
+  await gateway.pulseAt(500, gateway.lastProbe);
+
+  expect(parseId(hawser.newTransactionId()).birth).toBe(500);
+});
+
+test('the id that such a clock has made is refused, and never sent', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  vi.setSystemTime(Date.now() + 2 * HOUR_MS);
+  const outcome = hawser.tryTransact((tx) => ship.put(tx, 'a', 'box'), { id: hawser.newTransactionId() });
+
+  await pass(250);
+  await gateway.pulseAt(500, gateway.lastProbe);
+  await pass(250);
+
+  expect(gateway.sent('submit')).toEqual([]);
+  expect(await outcome).toMatchObject({ status: 'refused', reason: 'invalid' });
+});
+
+test('an id is still unused after many more have been made', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  const id = hawser.newTransactionId();
+  for (let i = 0; i < 20_000; i++) hawser.newTransactionId();
+
+  void hawser.tryTransact((tx) => ship.put(tx, 'a', 'box'), { id });
+  await pass(0);
+
+  expect(gateway.sent('submit')).toMatchObject([{ id }]);
+});

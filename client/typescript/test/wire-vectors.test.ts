@@ -122,7 +122,7 @@ const toProcess: ToProcess[] = [
   { kind: 'denied', id, number: 2, rank: 900n, denial: { reason: 'impossibleTime', share: 7, key: 'a' } },
   { kind: 'refused', id, number: 2, problem },
   { kind: 'turnGranted', id, turn: 2, rank: MAX_I64, limitMicros: 1_000_000 },
-  { kind: 'resolved', request: 3, resolution: 'expired', time: 0 },
+  { kind: 'resolved', request: 3, resolution: 'expired', time: 0, attempt: 0 },
   { kind: 'pulse', probe: 128, time, unavailable: [300] },
   { kind: 'adminReply', request: 4, json: '{}' },
   { kind: 'closing' },

@@ -5,7 +5,15 @@ import { diff, type Entry, scan } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
-import { decodeAt, difference, encodeObject, encodePatch, PLAIN_FIELD, withoutPlainValue } from '../values/objects.js';
+import {
+  decodeAt,
+  difference,
+  encodeObject,
+  encodePatch,
+  encodeReplacement,
+  PLAIN_FIELD,
+  withoutPlainValue,
+} from '../values/objects.js';
 import { isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
@@ -79,8 +87,8 @@ export abstract class SharedCollection {
 
   /** Writes a value by the rule of `SharedMap.put`. */
   protected putObject(tx: Transaction, key: Key, value: unknown): void {
-    if (!isEdit(value)) return this.overwriteObject(tx, key, value);
     const writer = this.writer(tx);
+    if (!isEdit(value)) return writeWhole(writer, key, encodeObject(value));
     if (!writer.hasRead(key) && isRecord(value) && !(PLAIN_FIELD in value || TYPE_FIELD in value) && isFlat(value)) {
       // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.
       const [stored, patch] = [writer.peek(key), encodePatch(value, withoutPlainValue())];
@@ -92,7 +100,7 @@ export abstract class SharedCollection {
   }
 
   protected overwriteObject(tx: Transaction, key: Key, value: unknown): void {
-    writeWhole(this.writer(tx), key, encodeObject(value));
+    writeWhole(this.writer(tx), key, encodeReplacement(value));
   }
 
   protected updateObject<V>(tx: Transaction, key: Key, { set, onlyIf = {} }: Update<V>): void {

@@ -20,6 +20,12 @@ import { Waking } from './waking.js';
  */
 export type ConnectionState = 'connected' | 'degraded' | 'disconnected' | 'closed';
 
+/** The time in the last answer to a hello or probe, and when that was sent. The answer may have lain in the socket for long. */
+export interface ClusterTime {
+  readonly time: number;
+  readonly askedAt: Moment;
+}
+
 export interface ConnectionListener {
   /** Says what the process holds, to start a session. */
   holdings(): { view: number; shares: number[] };
@@ -44,7 +50,7 @@ const ROUND_TRIPS_TO_DIAL = 5;
 const SETTLED_TICKS = 4;
 const LEAST_PROBE_GAP_MS = 20;
 /** A new id is born at the latest time that the process has heard of, and ids expire. */
-const OLDEST_NEWS_OF_TIME_MS = 60_000;
+export const OLDEST_NEWS_OF_TIME_MS = 60_000;
 /** So many ids leave a hello room for any usual token. */
 const MAX_NAMED_SHARES = 2048;
 
@@ -53,6 +59,7 @@ export class Connection {
   state: ConnectionState = 'disconnected';
   readonly bookmarks = new Bookmarks();
   readonly probes = new Probes();
+  clusterTime: ClusterTime = { time: 0, askedAt: new Moment() };
 
   readonly #waking = new Waking(DISCONNECTED_TICKS - 1);
   readonly #addresses: Addresses;
@@ -73,8 +80,6 @@ export class Connection {
   #unavailable = new Set<number>();
   #silentTicks = DISCONNECTED_TICKS;
   #helloSentAt = new Moment();
-  /** When the hello or probe was sent whose answer last told the cluster's time. The answer may have lain in the socket for long. */
-  #askedTheTimeAt = new Moment();
 
   constructor(
     private readonly urls: readonly string[],
@@ -102,7 +107,7 @@ export class Connection {
 
   /** Whether there is a session, and the process knows the cluster's time well enough to send an attempt with a new id. */
   get isReadyForAttempts(): boolean {
-    return this.isUp && this.#askedTheTimeAt.elapsedMs() <= OLDEST_NEWS_OF_TIME_MS;
+    return this.isUp && this.clusterTime.askedAt.elapsedMs() <= OLDEST_NEWS_OF_TIME_MS;
   }
 
   /** Whether what the process knows of the cluster may be from before a pause of its own. */
@@ -328,7 +333,7 @@ export class Connection {
       this.#failures.clear();
       this.#ofOtherClusters.clear();
       session.isWelcomed = true;
-      this.#askedTheTimeAt = this.#helloSentAt;
+      this.clusterTime = { time: message.time, askedAt: this.#helloSentAt };
       this.#nameAddresses();
     } else if (message.kind === 'gateways') {
       this.#nameAddresses();
@@ -342,7 +347,8 @@ export class Connection {
       this.#addresses.rank(message.gateways, session.url);
     } else if (message.kind === 'pulse') {
       this.probes.onAnswered(message.probe);
-      this.#askedTheTimeAt = this.probes.sentAt(message.probe) ?? this.#askedTheTimeAt;
+      const askedAt = this.probes.sentAt(message.probe);
+      if (askedAt) this.clusterTime = { time: message.time, askedAt };
       this.#unavailable = new Set(message.unavailable);
       this.#chooser.onPulse(session);
     } else if (message.kind === 'frameEnd' && session.ageTicks >= SETTLED_TICKS && this.#unavailable.size === 0) {

@@ -29,6 +29,7 @@ const OLDEST_ID_MS = 60_000;
 const OLDEST_ID_IN_A_TURN_MS = 10 * OLDEST_ID_MS;
 /** A shorter wait for a change may end before the usual probes have shown the view to be current. */
 const SHORT_WAIT_MS = 2000;
+const ID_IS_UNUSABLE = 'Its id has been used, or is not from this time. Run it with a new id.';
 
 /** How a step ended: with the call's outcome, or with nothing, if the body is to run again. */
 type Step<T> = Promise<Outcome<T> | undefined>;
@@ -213,6 +214,7 @@ export class Call<T> {
       this.#setback = refused('unavailable', 'The cluster did not answer by the deadline.');
       return this.#wait('inFlight', () => connection.isReadyForAttempts || this.#refusal(draft, parts));
     }
+    if (this.calls.ids.liesFarAhead(this.id)) return refused('invalid', ID_IS_UNUSABLE);
     const readsAndWrites = parts.some(({ reads }) => reads.length > 0) && parts.some(({ writes }) => writes.length > 0);
     if (readsAndWrites && this.#turn.state !== 'held' && this.calls.admission.holdsBackForView(1)) {
       this.#ticket?.leave();
@@ -343,7 +345,7 @@ export class Call<T> {
         );
       case 'idUnusable':
       case 'impossibleTime':
-        return refused('invalid', 'Its id has been used, or is not from this time. Run it with a new id.');
+        return refused('invalid', ID_IS_UNUSABLE);
       case 'inDoubt':
         return this.#awaitSettling(share, denial.key);
       case 'conflict':

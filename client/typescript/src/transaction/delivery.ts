@@ -78,12 +78,13 @@ export class Delivery {
     else this.answer = answer;
   }
 
-  /** Takes what resolving the id has told, which is as final as a verdict. */
-  onResolved({ resolution, time }: Incoming<'resolved'>): void {
+  /** Takes what resolving the id has told, which is as final as a verdict. Another attempt that has committed is an adopter's. */
+  onResolved({ resolution, time, attempt }: Incoming<'resolved'>): void {
     const { id, number, rank } = this.attempt;
-    if (resolution === 'committed') this.onAnswer({ kind: 'committed', id, number, time });
-    if (resolution === 'nothingWritten')
-      this.onAnswer({ kind: 'denied', id, number, rank, denial: { reason: 'shareDeleted', share: 0, key: '' } });
+    if (resolution === 'expired') return;
+    if (attempt === number) return this.onAnswer({ kind: 'committed', id, number, time });
+    const reason = resolution === 'committed' ? 'idUnusable' : 'shareDeleted';
+    this.onAnswer({ kind: 'denied', id, number, rank, denial: { reason, share: 0, key: '' } });
   }
 
   /** A shortcut's reason for a refusal need not hold at the main gateway. */

@@ -1,5 +1,7 @@
+import { type ClusterTime, OLDEST_NEWS_OF_TIME_MS } from '../connection/connection.js';
 import { formatId, parseId, type TransactionId } from '../wire/id.js';
 
+const MAX_UNUSED = 250_000;
 const MAX_REMEMBERED = 10_000;
 const FAR_AHEAD_MICROS = 30 * 60e6;
 
@@ -17,6 +19,7 @@ export class Ids {
   #origin = 0n;
   #lastBirth = 0;
   #loggedTime = 0;
+  #lastEstimate: { from: ClusterTime; origin: bigint; birth: number } | undefined;
 
   onWelcome(owner: number): void {
     if (owner === this.#owner) return;
@@ -39,18 +42,32 @@ export class Ids {
   }
 
   /** Mints an id for the application to bring back with a transaction. */
-  mintForLater(): TransactionId {
-    const id = this.mint();
-    remember(this.#unused, id);
+  mintForLater(heard: ClusterTime): TransactionId {
+    const unheardMs = Math.floor(heard.askedAt.elapsedMs() - OLDEST_NEWS_OF_TIME_MS);
+    const id = unheardMs > 0 ? this.#mintByEstimate(heard, heard.time + unheardMs * 1000) : this.mint();
+    remember(this.#unused, id, MAX_UNUSED);
     return id;
+  }
+
+  /**
+   * Adds what this process's clocks have measured to a time that is old. They may have been set ahead, and births must rise within an
+   * origin. So the estimates from one time have an origin of their own, and cannot spoil later ids.
+   */
+  #mintByEstimate(from: ClusterTime, time: number): TransactionId {
+    const last = this.#lastEstimate?.from === from ? this.#lastEstimate : { origin: this.#drawOrigin(), birth: 0 };
+    const [origin, birth] = [last.origin, Math.max(time, last.birth + 1)];
+    this.#lastEstimate = { from, origin, birth };
+    return formatId({ owner: this.#owner, origin, birth });
   }
 
   /** Spends an id that the application brought. Groups would take a second call's attempts for copies of the first's. */
   spend(id: TransactionId): boolean {
-    const { origin, birth } = parseId(id);
-    // A gateway ends the session that sends an id from the far future, as a mistyped one may be.
-    if (birth - this.#loggedTime > FAR_AHEAD_MICROS) return false;
-    return this.#ownOrigins.has(origin) ? this.#unused.delete(id) : remember(this.#usedForOthers, id);
+    return this.isOwn(id) ? this.#unused.delete(id) : !this.liesFarAhead(id) && remember(this.#usedForOthers, id);
+  }
+
+  /** A gateway ends the session that sends an id from the far future, as a mistyped one may be, or one from a wrong estimate. */
+  liesFarAhead(id: TransactionId): boolean {
+    return parseId(id).birth - this.#loggedTime > FAR_AHEAD_MICROS;
   }
 
   /** Returns how far the id's birth lies behind the cluster's time. */
@@ -68,14 +85,19 @@ export class Ids {
   }
 
   #takeOrigin(): void {
-    this.#origin = crypto.getRandomValues(new BigUint64Array(1))[0]! | 1n;
-    remember(this.#ownOrigins, this.#origin);
+    this.#origin = this.#drawOrigin();
+  }
+
+  #drawOrigin(): bigint {
+    const origin = crypto.getRandomValues(new BigUint64Array(1))[0]! | 1n;
+    remember(this.#ownOrigins, origin);
+    return origin;
   }
 }
 
-function remember<T>(set: Set<T>, element: T): boolean {
+function remember<T>(set: Set<T>, element: T, limit = MAX_REMEMBERED): boolean {
   if (set.has(element)) return false;
   set.add(element);
-  if (set.size > MAX_REMEMBERED) set.delete(set.values().next().value!);
+  if (set.size > limit) set.delete(set.values().next().value!);
   return true;
 }

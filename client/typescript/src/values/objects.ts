@@ -2,15 +2,20 @@ import { MappingError } from '../errors.js';
 import { type Fields, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
-import { decodeValue, encodeOver, fieldsIn, isNull, isRecord, recordOf } from './values.js';
+import { decodeValue, encodeAlone, encodeOver, fieldsIn, isNull, isRecord, recordOf } from './values.js';
 
 /** A value that is no record is stored as the one field with this name. So is a record that has such a field itself. */
 export const PLAIN_FIELD = '';
 
 /** Encodes a value, as an edit of the stored object if one is given. */
-export function encodeObject(value: unknown, stored?: Uint8Array): Uint8Array {
+export const encodeObject = (value: unknown, stored?: Uint8Array): Uint8Array =>
+  objectOf(value, encodeOver(value, stored && valueIn(stored)));
+
+/** Encodes a value of which no part is an edit. */
+export const encodeReplacement = (value: unknown): Uint8Array => objectOf(value, encodeAlone(value));
+
+function objectOf(value: unknown, encoded: Uint8Array): Uint8Array {
   if (isNull(value)) throw new TypeError('A shared value cannot be null. Delete it instead.');
-  const encoded = encodeOver(value, stored && valueIn(stored));
   const fields = fieldsIn(encoded);
   return fields && !fields.has(PLAIN_FIELD) ? encoded.subarray(1) : writeFields(new Map([[PLAIN_FIELD, encoded]]));
 }

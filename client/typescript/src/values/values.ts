@@ -1,4 +1,4 @@
-import { type Fields, readFields, writeFields } from '../kernel/fields.js';
+import { type Fields, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { compareBytes, fromUtf8, keyOfBytes, keyOfText, sameBytes, textOfKey, utf8 } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
@@ -30,10 +30,11 @@ const CANONICAL_NAN = 0x7ff8000000000000n;
 export const TYPE_FIELD = '$type';
 
 /**
- * The records that were read, each with the names of the fields that were stored as null. To Java such a field can
- * differ from a missing one, so it is written back as it came.
+ * The records that were read, each with those of its stored fields that count when it is written. To Java a null can differ from a
+ * missing field, so it is written back as it came. A record or collection is what a built one in its place is an edit of.
  */
-const origins = new WeakMap<object, readonly string[]>();
+const origins = new WeakMap<object, Fields>();
+const KEPT_TAGS: readonly unknown[] = [Tag.null, Tag.record, Tag.list, Tag.set, Tag.map];
 
 /** Tells a record that came from this library from one that the application built. A copy counts as built. */
 export const wasRead = (record: object): boolean => origins.has(record);
@@ -44,22 +45,32 @@ export function isRecord(value: unknown): value is Record<string, unknown> {
 
 /** Encodes a value by the rules of docs/object-format.md, under which equal values have equal bytes. */
 export function encodeValue(value: unknown): Uint8Array {
-  return writeValue(new Writer(), value).finish();
+  return writeValue(new Writer(), value, encodeOver).finish();
 }
+
+/** Encodes a value just as it is, even where a built record has been put into one that was read. */
+export function encodeAlone(value: unknown): Uint8Array {
+  return writeValue(new Writer(), value, encodeAlone).finish();
+}
+
+/** Encodes a part of a value, given what was in its place when the value was read. */
+type PartEncoder = (part: unknown, stored?: Uint8Array) => Uint8Array;
 
 /** Encodes the fields of a record, leaving out those that are null or undefined. */
-export function encodeRecord(record: Record<string, unknown>): Uint8Array {
-  const storedNulls = origins.get(record);
-  const present = Object.entries(record).filter(([name, value]) => !isNull(value) || storedNulls?.includes(name));
-  return writeFields(new Map(present.map(([name, value]) => [keyOfText(name), encodeValue(value)])));
+function encodeRecord(record: Record<string, unknown>, encodePart: PartEncoder): Uint8Array {
+  const [origin, fields]: [Fields | undefined, Fields] = [origins.get(record), new Map()];
+  for (const [text, value] of Object.entries(record)) {
+    const name = keyOfText(text);
+    const stored = origin?.get(name);
+    if (!isNull(value) || stored?.[0] === Tag.null)
+      fields.set(name, encodePart(value, isEdit(value) ? stored : undefined));
+  }
+  return writeFields(fields);
 }
 
-export function decodeRecord(fields: Fields): Record<string, unknown> {
+function decodeRecord(fields: Fields): Record<string, unknown> {
   const record = Object.fromEntries([...fields].map(([name, value]) => [textOfKey(name), decodeValue(value)]));
-  origins.set(
-    record,
-    Object.keys(record).filter((name) => record[name] === null),
-  );
+  origins.set(record, new Map([...fields].filter(([, value]) => KEPT_TAGS.includes(value[0]))));
   return record;
 }
 
@@ -86,7 +97,7 @@ export const isEdit = (value: unknown): boolean => isBuilt(value) || elementsOf(
  * The elements of a list or set have no identity, so there is no telling which stored one a built record is an edit of. If that
  * could lose a field, this throws.
  */
-export function encodeOver(value: unknown, stored: Uint8Array | undefined): Uint8Array {
+export function encodeOver(value: unknown, stored?: Uint8Array): Uint8Array {
   if (value instanceof Map && stored?.[0] === Tag.map) {
     const before = new Map(new Reader(stored.subarray(1)).all((pair) => [pair.key(), pair.bytes()]));
     const rows = [...value].map(([key, item]) => {
@@ -95,7 +106,7 @@ export function encodeOver(value: unknown, stored: Uint8Array | undefined): Uint
     });
     return writeSorted(new Writer().byte(Tag.map), rows).finish();
   }
-  const lost = stored && !isRecord(value) ? fieldLeftOut([value], stored) : undefined;
+  const lost = stored && !isRecord(value) ? fieldLeftOut([value], [stored]) : undefined;
   if (lost !== undefined) {
     throw new TypeError(
       `A stored element of a list or set has the field '${lost}', and what takes its place does not. ` +
@@ -114,31 +125,50 @@ export function encodeOver(value: unknown, stored: Uint8Array | undefined): Uint
 
 export const isNull = (value: unknown): value is null | undefined => value === null || value === undefined;
 
-/** Returns a field in a stored value that none of the built records names which may stand in its record's place. */
-function fieldLeftOut(successors: readonly unknown[], stored: Uint8Array): string | undefined {
-  const edits = successors.filter(isEdit);
-  if (edits.length === 0) return undefined;
-  const fields = fieldsIn(stored);
-  if (fields) {
-    const records = edits.filter(isBuilt).filter((record) => !isAnotherChoice(record, fields));
-    for (const [key, field] of records.length > 0 ? fields : []) {
-      const name = textOfKey(key);
-      const named = records.filter((record) => Object.hasOwn(record, name)).map((record) => record[name]);
-      const lost = named.length === 0 && field[0] !== Tag.null ? name : fieldLeftOut(named, field);
-      if (lost !== undefined) return lost;
-    }
-  } else if (stored[0] === Tag.list || stored[0] === Tag.set || stored[0] === Tag.map) {
-    const before = new Reader(stored.subarray(1)).all((part) => part.bytes());
-    const after = new Map(edits.flatMap(elementsOf).map((element) => [keyOfBytes(encodeValue(element)), element]));
-    const dropped = before.filter((element) => !after.has(keyOfBytes(element)));
-    for (const element of before) after.delete(keyOfBytes(element));
-    const added = [...after.values()];
-    for (const element of dropped) {
-      const lost = fieldLeftOut(added, element);
-      if (lost !== undefined) return lost;
-    }
+/** Returns a field of some stored values that would be lost if the built records among their successors are changed copies. */
+function fieldLeftOut(successors: readonly unknown[], stored: readonly Uint8Array[]): string | undefined {
+  if (!successors.some(isEdit)) return undefined;
+  const records = stored.flatMap((value) => fieldsIn(value) ?? []);
+  for (const choice of groupBy(records, (fields) => keyOfBytes(fields.get(TYPE_FIELD) ?? NO_BYTES)).values()) {
+    const heirs = successors.filter(isRecord).filter((record) => !isAnotherChoice(record, choice[0]!));
+    const lost = heirs.some(isBuilt) ? fieldWithoutHeir(heirs, choice) : undefined;
+    if (lost !== undefined) return lost;
+  }
+  const collections = stored.filter(([tag]) => tag === Tag.list || tag === Tag.set || tag === Tag.map);
+  const before = collections.flatMap((value) => new Reader(value.subarray(1)).all((part) => part.bytes()));
+  if (before.length === 0) return undefined;
+  const dropped = groupBy(before, keyOfBytes);
+  const added = successors
+    .flatMap(elementsOf)
+    .filter((element) => !dropped.get(keyOfBytes(encodeValue(element)))?.pop());
+  return fieldLeftOut(added, [...dropped.values()].flat());
+}
+
+/** Each stored record with a field needs an heir of its own that names it, unless there are so few heirs that it may just be gone. */
+function fieldWithoutHeir(heirs: readonly Record<string, unknown>[], stored: readonly Fields[]): string | undefined {
+  const gone = Math.max(0, stored.length - heirs.length);
+  const present = stored.flatMap((fields) => [...fields]).filter(([, value]) => value[0] !== Tag.null);
+  for (const [key, fields] of groupBy(present, ([name]) => name)) {
+    const name = textOfKey(key);
+    const named = heirs.filter((record) => Object.hasOwn(record, name)).map((record) => record[name]);
+    const isLeftOut = heirs.some((record) => isBuilt(record) && !Object.hasOwn(record, name));
+    if (isLeftOut && named.length < Math.max(1, fields.length - gone)) return name;
+    const lost = fieldLeftOut(
+      named,
+      fields.map(([, value]) => value),
+    );
+    if (lost !== undefined) return lost;
   }
   return undefined;
+}
+
+function groupBy<T>(items: readonly T[], keyOf: (item: T) => string): Map<string, T[]> {
+  const groups = new Map<string, T[]>();
+  for (const item of items) {
+    const key = keyOf(item);
+    if (!groups.get(key)?.push(item)) groups.set(key, [item]);
+  }
+  return groups;
 }
 
 function isAnotherChoice(record: Record<string, unknown>, stored: Fields): boolean {
@@ -187,27 +217,28 @@ export function decodeValue(bytes: Uint8Array): unknown {
 
 const readElement = (input: Reader): unknown => decodeValue(input.bytes());
 
-function writeValue(out: Writer, value: unknown): Writer {
+function writeValue(out: Writer, value: unknown, encodePart: PartEncoder): Writer {
+  const encode = (part: unknown) => encodePart(part);
   if (value === null || value === undefined) return out.byte(Tag.null);
   if (typeof value === 'boolean') return out.byte(value ? Tag.true : Tag.false);
   if (typeof value === 'string') return out.byte(Tag.string).raw(utf8(value));
   if (typeof value === 'bigint') return out.byte(Tag.integer).signed(toI64(value));
   if (typeof value === 'number') return writeNumber(out, value);
-  if (isRecord(value)) return out.byte(Tag.record).raw(encodeRecord(value));
-  if (Array.isArray(value)) return writeParts(out.byte(Tag.list), Array.from(value, encodeValue));
+  if (isRecord(value)) return out.byte(Tag.record).raw(encodeRecord(value, encodePart));
+  if (Array.isArray(value)) return writeParts(out.byte(Tag.list), Array.from(value, encode));
   if (value instanceof Set)
     return writeSorted(
       out.byte(Tag.set),
-      Array.from(value, (element) => [encodeValue(element)]),
+      Array.from(value, (element) => [encode(element)]),
     );
   if (value instanceof Map)
     return writeSorted(
       out.byte(Tag.map),
-      [...value].map((pair) => pair.map(encodeValue)),
+      [...value].map((pair) => pair.map(encode)),
     );
   if (value instanceof Uint8Array) return out.byte(Tag.bytes).raw(value);
   if (value instanceof Uuid) return out.byte(Tag.uuid).raw(value.toBytes());
-  if (value instanceof Date) return writeValue(out, Instant.fromDate(value));
+  if (value instanceof Date) return writeValue(out, Instant.fromDate(value), encodePart);
   if (value instanceof Instant) return out.byte(Tag.instant).signed(toI64(value.seconds)).varint(value.nanos);
   if (value instanceof Duration) return out.byte(Tag.duration).signed(toI64(value.seconds)).varint(value.nanos);
   if (value instanceof Decimal) return out.byte(Tag.decimal).raw(utf8(value.text));

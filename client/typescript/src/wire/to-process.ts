@@ -71,7 +71,7 @@ export type ToProcess =
   | { kind: 'denied'; id: TransactionId; number: number; rank: bigint; denial: Denial }
   | { kind: 'refused'; id: TransactionId; number: number; problem: Problem }
   | { kind: 'turnGranted'; id: TransactionId; turn: number; rank: bigint; limitMicros: number }
-  | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number }
+  | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number; attempt: number }
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; json: string }
   | { kind: 'closing' }
@@ -159,7 +159,13 @@ function readMessage(input: Reader): ToProcess {
         limitMicros: input.varint(),
       };
     case 12:
-      return { kind: 'resolved', request: input.varint(), resolution: input.oneOf(RESOLUTIONS), time: input.varint() };
+      return {
+        kind: 'resolved',
+        request: input.varint(),
+        resolution: input.oneOf(RESOLUTIONS),
+        time: input.varint(),
+        attempt: input.varint(),
+      };
     case 13:
       return { kind: 'pulse', probe: input.varint(), time: input.varint(), unavailable: input.list(readInt) };
     case 14:

@@ -118,13 +118,14 @@ export class ScriptedGateway {
   }
 
   /** Answers a request to resolve an id. Without a time, it wrote nothing. */
-  resolved(request: number, time = 0): Promise<void> {
+  resolved(request: number, time = 0, attempt = time > 0 ? 1 : 0): Promise<void> {
     return this.#say(
       new Writer()
         .byte(12)
         .varint(request)
         .byte(time > 0 ? 0 : 1)
-        .varint(time),
+        .varint(time)
+        .varint(attempt),
     );
   }
 

@@ -211,8 +211,7 @@ public final class HawserClient implements Hawser {
 
     @Override
     public TransactionId newTransactionId() {
-        // After a long pause the id would be born old. The next pulse cures that, unless the state shows that none will
-        // come.
+        // After a long pause the cluster's time can only be estimated, unless a pulse comes and tells it.
         long untilMicros = loop.nowMicros() + WAIT_FOR_TIME_MICROS;
         while (!engine.ids.knowsRecentTime(Moment.now(loop))
                 && engine.connection.isAnswering()
@@ -221,7 +220,7 @@ public final class HawserClient implements Hawser {
                 && loop.nowMicros() < untilMicros) {
             LockSupport.parkNanos(1_000_000);
         }
-        return engine.ids.mintForLater();
+        return engine.ids.mintForLater(Moment.now(loop));
     }
 
     @Override

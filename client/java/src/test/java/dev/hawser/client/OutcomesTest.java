@@ -415,6 +415,18 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
+    void anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent() {
+        loop.freezeMillis(Duration.ofHours(2).toMillis());
+        var options = TransactionOptions.DEFAULT.withId(client.newTransactionId());
+        var call = client.runAsync(options, tx -> write(tx, "yard", "a", "x"));
+
+        loop.passMillis(1_000);
+
+        assertNothingSubmitted();
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContaining("INVALID");
+    }
+
+    @Test
     void aCallWhoseVerdictWasLostAndWhoseShareIsDeletedLearnsThatItWroteNothing() {
         var call = rewriteSlot("!");
         Attempt attempt = submitted();
@@ -424,7 +436,7 @@ class OutcomesTest extends ClientStory {
                 new ToProcess.Refused(attempt.id(), 1, problem(Problem.Code.NO_SUCH_SHARE)));
         int request = gateway.take(ToGateway.Resolve.class).request();
 
-        gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0));
+        gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0, 0));
 
         assertThatThrownBy(() -> done(call)).hasCauseInstanceOf(ShareDeletedException.class);
     }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Doubt;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
@@ -47,6 +51,21 @@ class UnexpectedErrorTest extends ClientStory {
 
         assertThat(client.state()).isEqualTo(ConnectionState.CLOSED);
         assertThat(gateway.takeAll(ToGateway.Hello.class)).isEmpty();
+    }
+
+    @Test
+    void norIsOneThatTurnsOutToBeMalformedAtItsEnd() {
+        var damaged = new Change.Put(Doubt.keyOf(foreign(1), 1), Fields.NONE);
+
+        assertThatThrownBy(() -> gateway.send(
+                        entry(YARD, 105, foreign(1), damaged),
+                        entry(BERTH, 106, foreign(2), put("slot", "full")),
+                        end(110)))
+                .hasCauseInstanceOf(MalformedException.class);
+        loop.passMillis(5_000);
+
+        assertThat(gateway.takeAll(ToGateway.Hello.class)).isEmpty();
+        assertThat(client.state()).isEqualTo(ConnectionState.CLOSED);
     }
 
     @Test

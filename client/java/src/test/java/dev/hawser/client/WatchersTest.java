@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.ChangeSet;
 import dev.hawser.Changes;
 import dev.hawser.Commit;
+import dev.hawser.InDoubtException;
+import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
@@ -14,12 +16,14 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -180,6 +184,49 @@ class WatchersTest extends ClientStory {
         gateway.send(end(101));
 
         assertThat(held).containsExactly(true, false);
+    }
+
+    @Test
+    void aLiveQueryRunsAgainWhenAnyDoubtOnItsReadsBeginsOrEnds() {
+        List<String> shown = new ArrayList<>();
+        client.liveQuery(
+                loop, snapshot -> readOrDoubt(snapshot, "slot") + " " + readOrDoubt(snapshot, "b"), shown::add);
+        loop.settle();
+
+        gateway.send(entry(YARD, 101, foreign(1), doubt(foreign(1), "slot"), doubt(foreign(2), "b")), end(101));
+        gateway.send(entry(YARD, 102, foreign(1), settle(foreign(1))), end(102));
+
+        assertThat(shown).containsExactly("full absent", "? ?", "full ?");
+    }
+
+    private static String readOrDoubt(Snapshot snapshot, String key) {
+        try {
+            return read(snapshot, "yard", key);
+        } catch (InDoubtException inDoubt) {
+            return "?";
+        }
+    }
+
+    @Test
+    void aLiveQueryKeepsNoOldCopyAlive() {
+        client.liveQuery(loop, snapshot -> read(snapshot, "yard", "slot"), unused -> {});
+        loop.settle();
+        runWatcher();
+        var copies = Stream.of("yard", "berth")
+                .map(share -> new WeakReference<>(Raw.reader(client.snapshot(), share)))
+                .toList();
+
+        for (int time = 101; time <= 102; time++) {
+            gateway.send(
+                    entry(YARD, time, foreign(time), put("a", "x")),
+                    entry(BERTH, time, foreign(time), put("a", "x")),
+                    end(time));
+            runWatcher();
+        }
+        told.clear();
+        System.gc();
+
+        assertThat(copies).allMatch(copy -> copy.refersTo(null));
     }
 
     @Test

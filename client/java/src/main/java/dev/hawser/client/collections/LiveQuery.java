@@ -47,6 +47,8 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
                 lastRun.stop();
             }
             listener.accept(result);
+        } else {
+            lastRun = lastRun.movedTo(raw);
         }
     }
 
@@ -138,6 +140,16 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
                                     differs(reads, copyOf(later, reads.base().name())));
         }
 
+        /** Returns the same reads on a snapshot that does not differ. Left behind, they would keep an old copy of every share alive. */
+        Recording movedTo(RawSnapshot later) {
+            var moved = new Recording(later);
+            moved.stopped = true;
+            moved.listedShares = listedShares;
+            moved.heldByShare.putAll(heldByShare);
+            readsByShare.forEach((share, reads) -> moved.readsByShare.put(share, reads.readsOn(copyOf(later, share))));
+            return moved;
+        }
+
         private boolean listsTheSameShares(Snapshot later) {
             return later.shares().equals(snapshot.shares())
                     && later.unavailableShares().equals(snapshot.unavailableShares());
@@ -147,8 +159,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
             return !later.equals(reads.base())
                     && (later.generation() != reads.base().generation()
                             || reads.firstChangedRead(later) != null
-                            || (reads.firstDoubtfulRead(reads.base()) != null
-                                    && reads.firstDoubtfulRead(later) == null));
+                            || reads.hasOtherDoubtsIn(later));
         }
 
         private static ShareCopy copyOf(RawSnapshot snapshot, String share) {

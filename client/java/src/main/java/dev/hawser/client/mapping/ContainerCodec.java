@@ -6,8 +6,8 @@ import dev.hawser.kernel.bytes.Slice;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the mappings of lists, sets and maps have in common. */
@@ -21,11 +21,13 @@ interface ContainerCodec extends Codec {
     /** Refuses an edit that drops an element with hidden parts, and adds one that may be a changed copy of it. */
     static void requireNoneRebuilt(
             Codec element, List<Slice> stored, List<byte[]> written, Collection<@Nullable Object> added) {
-        Set<byte[]> kept = new TreeSet<>(Arrays::compareUnsigned);
-        kept.addAll(written);
+        Map<byte[], Integer> kept = new TreeMap<>(Arrays::compareUnsigned);
+        written.forEach(part -> kept.merge(part, 1, Integer::sum));
         for (Slice old : stored) {
+            // An element that is unchanged may yet be written differently, as when it gains a field of this version.
             if (element.hides(old)
-                    && !kept.contains(Values.copy(old))
+                    && !takeOne(kept, Values.copy(old))
+                    && !takeOne(kept, element.encodeOver(element.decodeNullable(old), old))
                     && added.stream().anyMatch(item -> element.mayBeRebuiltFrom(item, old))) {
                 throw new MappingException("This edit of a nested list or set drops an element with fields that this "
                         + "version does not know, and adds one that was built. If that is a changed copy, it would lose "
@@ -33,5 +35,9 @@ interface ContainerCodec extends Codec {
                         + "thing, remove the old element in one put, and add the new one in a second.");
             }
         }
+    }
+
+    private static boolean takeOne(Map<byte[], Integer> counts, byte[] part) {
+        return counts.merge(part, -1, Integer::sum) >= 0;
     }
 }

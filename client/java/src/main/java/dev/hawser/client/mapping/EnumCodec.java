@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class EnumCodec implements Codec {
     private static final String STAND_IN = "UNKNOWN";
+
+    /** Whether this process has ever read a constant that an enum lacks. */
+    private static final ClassValue<AtomicBoolean> HAS_MET_UNKNOWN = new ClassValue<>() {
+        @Override
+        protected AtomicBoolean computeValue(Class<?> type) {
+            return new AtomicBoolean();
+        }
+    };
 
     private final Class<?> type;
     private final List<byte[]> encodedByOrdinal = new ArrayList<>();
@@ -38,7 +48,27 @@ final class EnumCodec implements Codec {
     @Override
     public @Nullable Object decode(Slice value) {
         Object constant = byName.get(Values.toString(value));
-        return constant != null ? constant : byName.get(STAND_IN);
+        if (constant != null) {
+            return constant;
+        }
+        HAS_MET_UNKNOWN.get(type).set(true);
+        return standIn();
+    }
+
+    /** Returns what a constant that this version lacks is read as. */
+    @Nullable
+    Object standIn() {
+        return byName.get(STAND_IN);
+    }
+
+    /** A constant has no room to say what it was read from. So once the stand-in has stood for another, it may do so wherever it is. */
+    void requireNoStandIn(Object value) {
+        if (value.equals(standIn()) && HAS_MET_UNKNOWN.get(type).get()) {
+            throw new MappingException("This " + type.getSimpleName() + "." + STAND_IN
+                    + " may stand for a constant that this version does not know, which would be lost. Move such a "
+                    + "value with moveTo, or keep it inside a record. If you mean " + STAND_IN
+                    + " itself, use overwrite.");
+        }
     }
 
     @Override
@@ -53,7 +83,7 @@ final class EnumCodec implements Codec {
 
     @Override
     public boolean mayKeep(@Nullable Object value) {
-        return Objects.equals(value, byName.get(STAND_IN));
+        return Objects.equals(value, standIn());
     }
 
     @Override

@@ -68,6 +68,7 @@ public final class ObjectMapper<T> {
     }
 
     public byte[] encode(T value) {
+        requireNoStandIn(value);
         return encode(value, new ByteWriter());
     }
 
@@ -114,6 +115,7 @@ public final class ObjectMapper<T> {
         if (codec instanceof FieldsCodec fields && isEdit(share, key, fields, value)) {
             edit(share, key, fields, value);
         } else if (!(codec instanceof EnumCodec && standsForStored(share, key, value))) {
+            requireNoStandIn(value);
             overwrite(share, key, value);
         }
     }
@@ -175,6 +177,13 @@ public final class ObjectMapper<T> {
         byte[] object = codec.mayKeep(value) ? share.get(key) : null;
         Slice stored = object == null ? null : Fields.find(object, PLAIN_FIELD);
         return stored != null && Values.compare(stored, codec.encodeOver(value, stored)) == 0;
+    }
+
+    private void requireNoStandIn(T value) {
+        requireValue(value);
+        if (codec instanceof EnumCodec constants) {
+            constants.requireNoStandIn(value);
+        }
     }
 
     /** If the stored object is certain and has nothing hidden, an edit and a replacement come to the same. */

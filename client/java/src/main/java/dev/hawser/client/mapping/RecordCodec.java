@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -119,13 +120,19 @@ final class RecordCodec implements FieldsCodec {
     private boolean isDefaultForUnknown(Object record, Component component) {
         @Nullable Object[] arguments = new Object[shape.properties().size()];
         Arrays.setAll(arguments, position -> shape.properties().get(position).in(record));
-        arguments[component.position()] = component.codec().decode(UNKNOWN_CONSTANT);
+        arguments[component.position()] = unknownAs(component.codec());
         try {
             Shape.Property property = component.property();
             return Objects.equals(property.in(record), property.in(shape.build(arguments)));
-        } catch (MappingException rejected) {
+        } catch (MappingException | AssertionError rejected) {
             return false;
         }
+    }
+
+    private static @Nullable Object unknownAs(Codec codec) {
+        return codec instanceof OptionalCodec optional
+                ? Optional.ofNullable(unknownAs(optional.content()))
+                : ((EnumCodec) codec).standIn();
     }
 
     @Override

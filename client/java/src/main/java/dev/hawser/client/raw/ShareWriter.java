@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShareWriter implements ShareReader {
     private final ShareCopy base;
     private final Consumer<Key> onDoubt;
-    private final ReadSet reads = new ReadSet();
+    private final ReadSet reads;
     private final List<Guard> guards = new ArrayList<>(0);
     private final List<Write> writes = new ArrayList<>();
     private final Map<Key, List<Write>> writesByKey = new HashMap<>();
@@ -44,6 +45,11 @@ public final class ShareWriter implements ShareReader {
 
     /** Starts on a copy. A read of a key that is in doubt is recorded and then passed to the handler, which must throw. */
     public ShareWriter(ShareCopy base, Consumer<Key> onDoubt) {
+        this(base, onDoubt, new ReadSet());
+    }
+
+    private ShareWriter(ShareCopy base, Consumer<Key> onDoubt, ReadSet reads) {
+        this.reads = reads;
         this.base = base;
         this.onDoubt = onDoubt;
     }
@@ -123,6 +129,18 @@ public final class ShareWriter implements ShareReader {
             }
         }
         return null;
+    }
+
+    /** Tells whether a doubt on something that has been read has begun or ended by a later copy. */
+    public boolean hasOtherDoubtsIn(ShareCopy later) {
+        return !later.doubts().equals(base.doubts())
+                && reads.spans().stream()
+                        .anyMatch(span -> !Objects.equals(base.firstInDoubt(span), later.firstInDoubt(span)));
+    }
+
+    /** Returns its reads alone, as if they had been made on a later copy that answers them alike. */
+    public ShareWriter readsOn(ShareCopy later) {
+        return later.equals(base) ? this : new ShareWriter(later, onDoubt, reads);
     }
 
     /** Returns this share's part of the attempt, given the share's number. Nothing may be added afterwards. */

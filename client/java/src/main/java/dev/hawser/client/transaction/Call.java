@@ -6,6 +6,7 @@ import dev.hawser.Outcome.Visibility;
 import dev.hawser.RefusalReason;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.safety.Attempts;
 import dev.hawser.client.transaction.Admission.Load;
 import dev.hawser.client.view.ShareHandle;
@@ -179,6 +180,8 @@ final class Call {
             giveUp();
         } else if (options.id() == null && !turn.isHeld() && calls.ids.wasStale(id, timing.lastBodyMicros())) {
             runAgainWithNewId();
+        } else if (options.id() != null && calls.ids.wasMisjudged(id, Moment.now(calls.loop))) {
+            end(diagnosis.denied(Denial.Reason.IMPOSSIBLE_TIME, submission(), null));
         } else if (run.lostOn() != null) {
             turn.onRunAbandoned();
             onLoss(run.lostOn(), true);
@@ -317,10 +320,19 @@ final class Call {
         }
     }
 
-    /** All earlier attempts were denied, and resolving shuts the id, so the answer is a verdict on the one that is open. */
+    /**
+     * All earlier attempts were denied, and resolving shuts the id, so the answer is a verdict on the one that is open.
+     * A commit of any other is that of a process which has adopted the id.
+     */
     private void onResolved(ToProcess.Resolved answer, ToProcess.Refused refusal) {
         switch (answer.resolution()) {
-            case COMMITTED -> onCommitted(new ToProcess.Committed(id, refusal.attempt(), answer.time()));
+            case COMMITTED -> {
+                if (answer.attempt() == refusal.attempt()) {
+                    onCommitted(new ToProcess.Committed(id, answer.attempt(), answer.time()));
+                } else if (attempts.onDenied(refusal.attempt())) {
+                    end(diagnosis.denied(Denial.Reason.ID_UNUSABLE, submission(), null));
+                }
+            }
             case NOTHING_WRITTEN -> {
                 if (attempts.onDenied(refusal.attempt())) {
                     end(diagnosis.refused(refusal.problem(), submission()));

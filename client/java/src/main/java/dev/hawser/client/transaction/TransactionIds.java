@@ -20,6 +20,7 @@ public final class TransactionIds {
     /** Outcomes are kept by their ids' births, and a few minutes longer than is promised. An id may use up this much of those. */
     private static final long FRESH_MICROS = Micros.ofSeconds(60);
 
+    private static final long FAR_AHEAD_MICROS = Micros.ofSeconds(30 * 60);
     private static final int MAX_UNUSED = 250_000;
     private static final int MAX_REMEMBERED = 10_000;
 
@@ -30,13 +31,16 @@ public final class TransactionIds {
     private volatile Origin origin = new Origin(0, 0);
     private volatile long loggedTime;
 
-    /** The logged time is no older than this. It is null until the first welcome. */
-    private volatile @Nullable Moment heardAsOf;
+    /** It is null until the first welcome. */
+    private volatile @Nullable Heard heard;
+
+    /** The last id that was born at an estimated time, and what that time was estimated from. */
+    private @Nullable Estimate lastEstimate;
 
     /** Called on the loop. */
     public void onWelcome(int owner, RandomGenerator random, Moment now) {
-        if (heardAsOf == null) {
-            heardAsOf = now;
+        if (heard == null) {
+            heard = new Heard(loggedTime, now);
         }
         if (origin.number == 0 || origin.owner != owner) {
             takeOrigin(owner, random);
@@ -54,21 +58,40 @@ public final class TransactionIds {
     public void onPulse(long time, @Nullable Moment probed) {
         onLoggedTime(time);
         if (probed != null) {
-            heardAsOf = probed;
+            heard = new Heard(loggedTime, probed);
         }
     }
 
     /** Tells whether the time that it knows is recent enough to give an id its birth, and to judge one by. */
     public boolean knowsRecentTime(Moment now) {
-        Moment heard = heardAsOf;
-        return heard == null || heard.microsUntil(now) <= FRESH_MICROS;
+        Heard last = heard;
+        return last == null || last.asOf.microsUntil(now) <= FRESH_MICROS;
     }
 
     /** Mints an id for the application to bring back with a transaction. */
-    public synchronized TransactionId mintForLater() {
-        TxId id = mint();
+    public synchronized TransactionId mintForLater(Moment now) {
+        Heard last = heard;
+        TxId id = last == null || knowsRecentTime(now) ? mint() : mintByEstimate(last, now);
         remember(unused, id, MAX_UNUSED);
         return toPublic(id);
+    }
+
+    /**
+     * Adds what this process's clocks have measured to a time that is old. They may have been set ahead, and births must rise within an
+     * origin. So the estimates from one time have an origin of their own, and cannot spoil later ids.
+     */
+    private TxId mintByEstimate(Heard from, Moment now) {
+        long birth = from.time + from.asOf.microsUntil(now) - FRESH_MICROS;
+        TxId id;
+        if (lastEstimate != null && lastEstimate.from.equals(from)) {
+            TxId last = lastEstimate.id;
+            id = new TxId(last.owner(), last.origin(), Math.max(birth, last.birth() + 1));
+        } else {
+            id = new TxId(origin.owner, (lastEstimate == null ? origin.number : lastEstimate.id.origin()) + 2, birth);
+            remember(ownOrigins, id.origin(), MAX_REMEMBERED);
+        }
+        lastEstimate = new Estimate(from, id);
+        return id;
     }
 
     /** Tells whether the id claims a birth long after any time heard of, as a mistyped one may. */
@@ -98,6 +121,11 @@ public final class TransactionIds {
     /** Tells whether the id was already stale so long ago. */
     boolean wasStale(TxId id, long agoMicros) {
         return loggedTime - agoMicros - id.birth() > FRESH_MICROS;
+    }
+
+    /** Tells whether the id has turned out to be born so far in the future that a gateway might end the session over it. */
+    boolean wasMisjudged(TxId id, Moment now) {
+        return id.birth() - loggedTime > FAR_AHEAD_MICROS && knowsRecentTime(now);
     }
 
     /** Tells whether this process minted the id. No other can use that without adopting it. */
@@ -139,6 +167,11 @@ public final class TransactionIds {
         }
         return added;
     }
+
+    /** A logged time, which is no older than the moment. */
+    private record Heard(long time, Moment asOf) {}
+
+    private record Estimate(Heard from, TxId id) {}
 
     private static final class Origin {
         final int owner;

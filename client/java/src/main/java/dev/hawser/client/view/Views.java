@@ -10,6 +10,7 @@ import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
@@ -169,6 +170,15 @@ public final class Views {
     }
 
     void onFrameEnd(ToProcess.FrameEnd end) {
+        try {
+            receiveFrame(end);
+        } catch (MalformedException malformed) {
+            // That would only break the link, and the next session would resume behind a frame that was kept in part.
+            throw new IllegalStateException("The frame to " + end.view() + " could not be kept whole.", malformed);
+        }
+    }
+
+    private void receiveFrame(ToProcess.FrameEnd end) {
         invariant(end.view() >= receivedTime, "the view goes back from %d to %d", receivedTime, end.view());
         invariant(end.view() >= stagedThrough, "a frame to %d holds an entry at %d", end.view(), stagedThrough);
         Moment probed = connection.probes().sentAt(end.probe());

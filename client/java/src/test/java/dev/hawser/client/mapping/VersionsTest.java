@@ -190,6 +190,66 @@ class VersionsTest {
     }
 
     @Test
+    void soIsOneThatHasAnEqualBesideIt() {
+        record NewTour(List<NewStop> stops) {}
+        record OldTour(List<OldStop> stops) {}
+        var twice = new NewTour(List.of(new NewStop("Oslo", 4), new NewStop("Oslo", 4)));
+        ShareWriter tours = shareWith(ObjectMapper.of(NewTour.class).encode(twice));
+        var rebuilt = new OldTour(List.of(new OldStop("Oslo"), new OldStop("Hull")));
+
+        assertThatThrownBy(() -> ObjectMapper.of(OldTour.class).put(tours, KEY, rebuilt))
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void anElementCanBeAddedBesideOnesThatHaveAnUnknownFieldAndLackAKnownOne() {
+        record Halt(String port, int hours) {}
+        record Routed(List<Halt> route) {}
+        ObjectMapper<Routed> mapper = ObjectMapper.of(Routed.class);
+        List<Halt> route =
+                new ArrayList<>(Objects.requireNonNull(mapper.get(share, KEY)).route());
+        route.add(new Halt("Hull", 3));
+
+        mapper.put(share, KEY, new Routed(route));
+
+        assertThat(stored().route())
+                .containsExactly(new NewStop("Riga", 1), new NewStop("Kiel", 2), new NewStop("Hull", 0));
+    }
+
+    @Test
+    void aConstructorThatAssertsItsEnumDoesNotFailAPut() {
+        record Strict(OldStatus status) {
+            Strict {
+                assertThat(status).isNotNull();
+            }
+        }
+
+        assertThat(putReads(Strict.class, new Strict(OldStatus.LOADED))).isFalse();
+    }
+
+    @Test
+    void anUnknownConstantThatIsCopiedAloneIsRefusedRatherThanReplaced() {
+        enum Lone {
+            LOADED,
+            UNKNOWN
+        }
+        ObjectMapper<Lone> mapper = ObjectMapper.of(Lone.class);
+        ObjectMapper<NewStatus> newer = ObjectMapper.of(NewStatus.class);
+        ShareWriter statuses = shareWith(newer.encode(NewStatus.QUARANTINED));
+        Key other = Key.of("other");
+        mapper.put(statuses, Key.of("meant"), Lone.UNKNOWN);
+
+        Lone read = Objects.requireNonNull(mapper.get(statuses, KEY));
+
+        assertThatThrownBy(() -> mapper.put(statuses, other, read)).isInstanceOf(MappingException.class);
+        assertThatThrownBy(() -> mapper.encode(read)).isInstanceOf(MappingException.class);
+        mapper.put(statuses, KEY, read);
+        assertThat(newer.get(statuses, KEY)).isEqualTo(NewStatus.QUARANTINED);
+        mapper.overwrite(statuses, other, Lone.UNKNOWN);
+        assertThat(mapper.get(statuses, other)).isEqualTo(Lone.UNKNOWN);
+    }
+
+    @Test
     void anUpdateOfANestedRecordKeepsItsUnknownFields() {
         old.update(share, KEY, Update.set("weight", 2));
         assertThat(share.hasRead(KEY)).isFalse();

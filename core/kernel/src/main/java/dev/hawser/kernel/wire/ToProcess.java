@@ -163,11 +163,15 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    /** Answers {@code Resolve}. The time is that of the commit, or 0. */
-    record Resolved(int request, Resolution resolution, long time) implements ToProcess {
+    /** Answers {@code Resolve}. The time and the number are those of the attempt that committed, or 0. */
+    record Resolved(int request, Resolution resolution, long time, int attempt) implements ToProcess {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(12).writeVarint(request).writeEnum(resolution).writeVarint(time);
+            out.writeByte(12)
+                    .writeVarint(request)
+                    .writeEnum(resolution)
+                    .writeVarint(time)
+                    .writeVarint(attempt);
         }
     }
 
@@ -347,7 +351,7 @@ public sealed interface ToProcess extends Message {
             case 9 -> new Denied(TxId.read(in), in.readInt(), in.readVarint(), Denial.read(in));
             case 10 -> new Refused(TxId.read(in), in.readInt(), Problem.read(in));
             case 11 -> new TurnGranted(TxId.read(in), in.readInt(), in.readVarint(), in.readVarint());
-            case 12 -> new Resolved(in.readInt(), in.readEnum(Resolution.values()), in.readVarint());
+            case 12 -> new Resolved(in.readInt(), in.readEnum(Resolution.values()), in.readVarint(), in.readInt());
             case 13 -> new Pulse(in.readVarint(), in.readVarint(), in.readList(ByteReader::readInt));
             case 14 -> new AdminReply(in.readInt(), in.readString());
             case 15 -> new Gateways(in.readList(ByteReader::readString));

@@ -166,7 +166,7 @@ class WireVectorsTest {
         messages.put("denied", new ToProcess.Denied(ID, 2, 900, new Denial(Denial.Reason.IMPOSSIBLE_TIME, 7, KEY)));
         messages.put("refused", new ToProcess.Refused(ID, 2, PROBLEM));
         messages.put("turnGranted", new ToProcess.TurnGranted(ID, 2, Long.MAX_VALUE, 1_000_000));
-        messages.put("resolved", new ToProcess.Resolved(3, ToProcess.Resolution.EXPIRED, 0));
+        messages.put("resolved", new ToProcess.Resolved(3, ToProcess.Resolution.EXPIRED, 0, 0));
         messages.put("pulse", new ToProcess.Pulse(128, TIME, List.of(300)));
         messages.put("adminReply", new ToProcess.AdminReply(4, "{}"));
         messages.put("closing", new ToProcess.Closing());

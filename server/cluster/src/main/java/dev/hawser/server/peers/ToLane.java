@@ -28,16 +28,16 @@ public sealed interface ToLane extends Message {
         }
     }
 
-    /** Answers the {@code Fence} with the same id and adopter. The time is that of the commit, or 0. */
-    record Fenced(TxId id, int group, Finding finding, long time, long adopter) implements ToLane {
-        public Fenced(TxId id, int group, Finding finding, long time) {
-            this(id, group, finding, time, 0);
+    /** Answers the {@code Fence} with the same id and adopter. The time and the number are those of the attempt that committed, or 0. */
+    record Fenced(TxId id, int group, Finding finding, long time, int attempt, long adopter) implements ToLane {
+        public Fenced(TxId id, int group, Finding finding, long time, int attempt) {
+            this(id, group, finding, time, attempt, 0);
         }
 
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(adopter == 0 ? 2 : 6));
-            out.writeVarint(group).writeEnum(finding).writeVarint(time);
+            out.writeVarint(group).writeEnum(finding).writeVarint(time).writeVarint(attempt);
             if (adopter != 0) {
                 out.writeLong(adopter);
             }
@@ -115,12 +115,19 @@ public sealed interface ToLane extends Message {
         int kind = in.readByte();
         return switch (kind) {
             case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
-            case 2 -> new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint());
+            case 2 ->
+                new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readInt());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             case 6 ->
-                new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readLong());
+                new Fenced(
+                        TxId.read(in),
+                        in.readInt(),
+                        in.readEnum(Finding.values()),
+                        in.readVarint(),
+                        in.readInt(),
+                        in.readLong());
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
             case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());

@@ -28,8 +28,8 @@ public final class Findings {
     private boolean mayBeForgotten;
     private @Nullable Outcome known;
 
-    /** The outcome of an id. The time is that of the commit, or 0. */
-    public record Outcome(Resolution resolution, long time) {}
+    /** The outcome of an id. The time and the number are those of the attempt that committed, or 0. */
+    public record Outcome(Resolution resolution, long time, int attempt) {}
 
     /**
      * Starts with no findings.
@@ -51,10 +51,10 @@ public final class Findings {
         }
         if (fenced.finding() == ToLane.Finding.COMMITTED) {
             invariant(fenced.time() > 0, "group %s reports a commit without a time", fenced.group());
-            known = new Outcome(Resolution.COMMITTED, fenced.time());
+            known = new Outcome(Resolution.COMMITTED, fenced.time(), fenced.attempt());
         } else if (fenced.finding() == ToLane.Finding.TAKEN) {
             // Only an adopter hears this, and to it any answer but "nothing written" is a no.
-            known = new Outcome(Resolution.EXPIRED, 0);
+            known = new Outcome(Resolution.EXPIRED, 0, 0);
         }
         mayBeForgotten |= fenced.finding() == ToLane.Finding.EXPIRED;
         return true;
@@ -70,6 +70,6 @@ public final class Findings {
         if (known != null || !awaited.isEmpty()) {
             return known;
         }
-        return new Outcome(mayBeForgotten ? Resolution.EXPIRED : Resolution.NOTHING_WRITTEN, 0);
+        return new Outcome(mayBeForgotten ? Resolution.EXPIRED : Resolution.NOTHING_WRITTEN, 0, 0);
     }
 }

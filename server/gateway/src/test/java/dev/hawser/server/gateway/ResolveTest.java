@@ -22,8 +22,8 @@ class ResolveTest {
     @Test
     void oneCommitFoundIsTheAnswer() {
         resolve();
-        scene.second.tell(new ToLane.Fenced(id, 2, Finding.COMMITTED, Scene.START));
-        assertThat(process.takeOne(Resolved.class)).isEqualTo(new Resolved(1, Resolution.COMMITTED, Scene.START));
+        scene.second.tell(new ToLane.Fenced(id, 2, Finding.COMMITTED, Scene.START, 3));
+        assertThat(process.takeOne(Resolved.class)).isEqualTo(new Resolved(1, Resolution.COMMITTED, Scene.START, 3));
     }
 
     @Test
@@ -64,7 +64,7 @@ class ResolveTest {
     void anIdIsResolvedByAGatewayThatHasYetToHearOfALeapInClusterTime() {
         var afterLeap = new TxId(id.owner(), id.origin(), id.birth() + Micros.ofSeconds(2 * 3_600));
         process.say(new ToGateway.Resolve(1, afterLeap));
-        scene.second.tell(new ToLane.Fenced(afterLeap, 2, Finding.COMMITTED, afterLeap.birth()));
+        scene.second.tell(new ToLane.Fenced(afterLeap, 2, Finding.COMMITTED, afterLeap.birth(), 1));
 
         assertThat(process.takeOne(Resolved.class).resolution()).isEqualTo(Resolution.COMMITTED);
     }
@@ -74,6 +74,6 @@ class ResolveTest {
     }
 
     private void find(ScriptedLeader leader, Finding finding) {
-        leader.tell(new ToLane.Fenced(id, leader.group, finding, 0));
+        leader.tell(new ToLane.Fenced(id, leader.group, finding, 0, 0));
     }
 }

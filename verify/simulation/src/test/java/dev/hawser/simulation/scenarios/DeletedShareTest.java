@@ -8,6 +8,7 @@ import dev.hawser.InDoubtException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Outcome;
 import dev.hawser.Ref;
+import dev.hawser.RefusalReason;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareDeletedException;
@@ -212,6 +213,28 @@ class DeletedShareTest {
         Outcome<?> outcome = story.await(loading);
         assertThat(outcome).isInstanceOf(Outcome.Committed.class);
         assertThat(story.await(planner.hawser().resolveAsync(outcome.id()))).isInstanceOf(Resolution.Committed.class);
+    }
+
+    @Test
+    void aCallThatNeverArrivedDoesNotTakeTheCommitOfItsIdsAdopterForItsOwn() {
+        var options = TransactionOptions.DEFAULT.withId(planner.hawser().newTransactionId());
+        SharedMap<String, String> rivals = boxesIn(create(operator));
+        Runnable wake = story.cluster.network().partition(planner.name()::equals, SimulatedServer::isServer);
+        var loading = load("box", options);
+        story.passMillis(50);
+        story.cluster.links().reset(planner.name());
+        assertThat(story.await(operator.hawser().runAsync(options, tx -> rivals.put(tx, "box", "loaded"))))
+                .isInstanceOf(Outcome.Committed.class);
+        delete();
+        story.passMillis(500);
+
+        wake.run();
+
+        assertThat(story.await(loading))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.INVALID));
+        assertThat(yard.get(snapshot(), "box")).isNull();
     }
 
     /** The first step is the directory's decision. Each later one is half a millisecond further, until the deletion is over. */

@@ -213,7 +213,7 @@ final class Requests {
         boolean mayFence = resolve.id().owner() == identity.owner() || identity.isAdmin();
         if (!mayFence && resolve.id().birth() < services.catalog().startTime()) {
             // The id is from the cluster that was backed up, where the same identity had another number.
-            caller.send(new ToProcess.Resolved(resolve.request(), ToProcess.Resolution.EXPIRED, 0));
+            caller.send(new ToProcess.Resolved(resolve.request(), ToProcess.Resolution.EXPIRED, 0, 0));
             return;
         }
         Problem forbidden = mayFence
@@ -222,7 +222,8 @@ final class Requests {
         Problem problem = forbidden != null || origins.admit(resolve.id()) ? forbidden : Origins.TOO_MANY;
         if (admitFence(resolve.request(), bytes, problem)) {
             services.resolver().resolve(resolve.id(), answer(resolve.request(), bytes, outcome -> {
-                caller.send(new ToProcess.Resolved(resolve.request(), outcome.resolution(), outcome.time()));
+                caller.send(new ToProcess.Resolved(
+                        resolve.request(), outcome.resolution(), outcome.time(), outcome.attempt()));
                 frames.hurry(outcome.time());
             }));
         }

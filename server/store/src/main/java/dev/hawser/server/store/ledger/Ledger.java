@@ -91,6 +91,15 @@ public final class Ledger {
         return 0;
     }
 
+    /** Returns the number of that attempt, or 0. */
+    public int committedAttemptOf(TxId id) {
+        return verdictsOn(id).stream()
+                .filter(verdict -> verdict.kind() == Verdict.Kind.COMMITTED)
+                .mapToInt(Verdict::attempt)
+                .findAny()
+                .orElse(0);
+    }
+
     public void recordCommit(Attempt attempt, long time) {
         add(attempt.id(), new Verdict(Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time))
                 .acknowledge(attempt.heardThrough());

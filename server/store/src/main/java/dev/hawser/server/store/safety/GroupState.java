@@ -177,6 +177,6 @@ public final class GroupState {
         } else {
             finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
         }
-        return new ToLane.Fenced(id, group, finding, time, adopter);
+        return new ToLane.Fenced(id, group, finding, time, ledger.committedAttemptOf(id), adopter);
     }
 }

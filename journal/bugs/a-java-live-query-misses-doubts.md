@@ -1,0 +1,13 @@
+# A Java live query misses doubts, and keeps old copies alive
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**How it showed.** A query that catches `InDoubtException` went on showing an object that had gone into doubt. Each query also kept the whole snapshot of its last run.
+
+**Cause.** It ran again only for a changed value, or once all of its doubts had ended. Its reads never moved on to a later snapshot.
+
+**Fix.** The rules of the TypeScript client: a doubt that begins or ends on any read outdates the result, and reads that still hold move on.
+
+**Cost.** A query that does not catch the exception has it logged at each doubt on its reads. Its listener is not called, as for any other exception.
+
+**Test.** `WatchersTest.aLiveQueryRunsAgainWhenAnyDoubtOnItsReadsBeginsOrEnds` and `aLiveQueryKeepsNoOldCopyAlive`, which failed before the fix.
