@@ -2,7 +2,6 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
-import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
@@ -23,10 +22,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +36,9 @@ public final class Cut {
     private static final int SHARES_PER_OPEN = 1_024;
     private static final String NO_NAME = "*";
     private static final Duration DOUBT_POLL = Duration.ofMillis(100);
+    private static final Duration DYING_POLL = Duration.ofMillis(20);
+    private static final Duration PROBE_POLL = Duration.ofMillis(5);
+    private static final Duration PROBE_PATIENCE = Duration.ofSeconds(1);
 
     private final Manifest manifest;
     private final List<Pages> shares;
@@ -64,17 +63,12 @@ public final class Cut {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
-        Map<String, Share> handles = new HashMap<>();
         while (true) {
-            openMissing(hawser, listing, handles);
-            if (listing.deletions() > 0) {
-                freshen(hawser, handles);
-            }
+            openMissing(hawser, listing);
             // Objects may have been moved out of a share just before it was deleted, so a cut without it must be later
             // than that.
-            var snapshot = (RawSnapshot) hawser.snapshot();
-            boolean isFresh = listing.deletions() == 0
-                    || System.nanoTime() - listedAtNanos > snapshot.age().toNanos();
+            RawSnapshot snapshot = awaitSnapshotAfter(hawser, listing, listedAtNanos);
+            boolean isFresh = isAfter(snapshot, listing, listedAtNanos);
             // The snapshot may hold half of a commit whose other half is in a share created meanwhile. Such a share
             // existed before the snapshot was taken, so a list asked for afterwards has it, or counts its deletion.
             ShareListing before = listing;
@@ -108,7 +102,9 @@ public final class Cut {
             } else if (!isFresh || metDeletion) {
                 obstacle = dying.map(share -> "the deletion of the share " + share.name() + " has not finished")
                         .orElse("shares are deleted without a pause");
-                LockSupport.parkNanos(DOUBT_POLL.toNanos());
+                if (dying.isPresent()) {
+                    LockSupport.parkNanos(DYING_POLL.toNanos());
+                }
             } else if (doubtful.isPresent()) {
                 obstacle = "a commit to the share " + doubtful.get().name() + " is in doubt";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
@@ -119,6 +115,25 @@ public final class Cut {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");
             }
         }
+    }
+
+    /** Waits a little for a snapshot that is later than the list's deletions. The next deletion ends the wait, as it needs a new list. */
+    private static RawSnapshot awaitSnapshotAfter(Hawser hawser, ShareListing listing, long listedAtNanos) {
+        long endNanos = System.nanoTime() + PROBE_PATIENCE.toNanos();
+        while (true) {
+            var snapshot = (RawSnapshot) hawser.snapshot();
+            if (isAfter(snapshot, listing, listedAtNanos)
+                    || System.nanoTime() - endNanos > 0
+                    || !live(listing).allMatch(share -> holds(snapshot, share))) {
+                return snapshot;
+            }
+            LockSupport.parkNanos(PROBE_POLL.toNanos());
+        }
+    }
+
+    private static boolean isAfter(Snapshot snapshot, ShareListing listing, long listedAtNanos) {
+        return listing.deletions() == 0
+                || System.nanoTime() - listedAtNanos > snapshot.age().toNanos();
     }
 
     private static ShareListing list(Hawser hawser) {
@@ -180,24 +195,7 @@ public final class Cut {
         }
     }
 
-    /** An open waits for a view that is later than its call, which saves waiting for the next probe while more shares are deleted. */
-    private static void freshen(Hawser hawser, Map<String, Share> handles) {
-        var snapshot = (RawSnapshot) hawser.snapshot();
-        Optional<String> smallest = handles.keySet().stream()
-                .filter(snapshot::holds)
-                .min(Comparator.comparingLong(
-                        name -> snapshot.reader(name).base().pages().size()));
-        try {
-            smallest.ifPresent(name -> {
-                Objects.requireNonNull(handles.remove(name)).close();
-                handles.put(name, hawser.open(name));
-            });
-        } catch (NoSuchShareException deleted) {
-            // The next list will not have it.
-        }
-    }
-
-    private static void openMissing(Hawser hawser, ShareListing listing, Map<String, Share> handles) {
+    private static void openMissing(Hawser hawser, ShareListing listing) {
         Snapshot snapshot = hawser.snapshot();
         Set<String> unavailable = Set.copyOf(snapshot.unavailableShares());
         List<String> missing = live(listing)
@@ -206,8 +204,7 @@ public final class Cut {
                 .toList();
         for (int from = 0; from < missing.size(); from += SHARES_PER_OPEN) {
             try {
-                hawser.open(missing.subList(from, Math.min(missing.size(), from + SHARES_PER_OPEN)))
-                        .forEach(share -> handles.put(share.name(), share));
+                hawser.open(missing.subList(from, Math.min(missing.size(), from + SHARES_PER_OPEN)));
             } catch (NoSuchShareException deleted) {
                 // The next list will not have it, and the others are opened then.
             }
