@@ -10,4 +10,4 @@ Reports: S6. Harm: broken promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `CopiesForABackupTest`, whose operator's case failed before the fix.
+**Test.** `CopiesForABackupTest`, whose operator's case failed before the fix. The first reproduction, on real servers, now had 84 commits and no refusal during the backup. Its store needed a larger heap to start from a clean status, as more now counts as data.

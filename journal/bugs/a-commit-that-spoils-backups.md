@@ -10,4 +10,4 @@ Reports: X4 S3. Harm: lost data. State: fixed.
 
 **Cost.** `backup` reads its file once more. A backup of 0.2.0 that already holds such an object fails its check, which names the share.
 
-**Test.** Three stories in `RehearsalTest` (`aPatchCannotTake…`, `anAppendThatLandsElsewhere…`) and `BackupFileTest`. All failed before the fix.
+**Test.** Three stories in `RehearsalTest` (`aPatchCannotTake…`, `anAppendThatLandsElsewhere…`) and `BackupFileTest`. All failed before the fix. The first reproduction now passes.

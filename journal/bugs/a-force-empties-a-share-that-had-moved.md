@@ -10,4 +10,4 @@ Reports: V1. Harm: lost data. State: fixed.
 
 **Cost.** Two new messages between groups, and two commands of the log in place of `PlaceShare`. A source keeps its copy for one more round, or while the target is down. After a force, such a share may be unavailable until all groups have answered.
 
-**Test.** `LostMoveTest`. Three of its five stories failed before the fix, and the other two guard what was right. `DeletingTest` now sends the two new commands where it sent the old one.
+**Test.** `LostMoveTest`. Three of its five stories failed before the fix, and the other two guard what was right. `DeletingTest` now sends the two new commands where it sent the old one. Both first reproductions now pass.

@@ -10,4 +10,4 @@ Reports: B3. Harm: wrong answer. State: fixed.
 
 **Cost.** Ledgers keep their records for longer by the length of an outage, and now grow while the directory is down too.
 
-**Test.** `OutcomesInAnOutageTest`, for a group and for the directory, with a retention of 20 s. Both failed before the fix.
+**Test.** `OutcomesInAnOutageTest`, for a group and for the directory, with a retention of 20 s. Both failed before the fix. The first reproduction now passes.

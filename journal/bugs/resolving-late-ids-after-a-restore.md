@@ -10,4 +10,4 @@ Reports: V7. Harm: wrong answer. State: fixed.
 
 **Cost.** Times in a restored cluster are larger, and take a byte or two more on the wire.
 
-**Test.** `BackupTest.aClusterThatAwaitsItsRestoreResolvesNothingAndAfterItKnowsThatLaterIdsAreNotItsOwn`, which failed before the fix.
+**Test.** `BackupTest.aClusterThatAwaitsItsRestoreResolvesNothingAndAfterItKnowsThatLaterIdsAreNotItsOwn`, which failed before the fix. The first reproduction now passes.
