@@ -48,6 +48,12 @@ public interface Replica {
     /** Tells whether the group was seen, in this run or an earlier one, to have gone on without commits that are here. */
     boolean isOutlived();
 
+    /**
+     * Tells whether one of these servers has said that the group has all that is committed here, and asks them if not. The
+     * caller repeats it. If one says that the group has not, this replica {@linkplain #isOutlived is outlived}.
+     */
+    boolean isKeptBy(List<Integer> holders);
+
     /** Stops the replica until the server's next start, and keeps its files. */
     void stop();
 

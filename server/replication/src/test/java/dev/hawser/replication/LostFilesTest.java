@@ -251,6 +251,45 @@ class LostFilesTest {
         assertThat(cluster.node(1).disk().namesLike(CHECKPOINTS)).isEmpty();
     }
 
+    @Test
+    void aForcedGroupDoesNotUseATermOfTheHistoryThatItLost() {
+        var cluster = Cluster.of(3);
+        // Server 1 has all of the first term, and never hears of the second.
+        cluster.node(1).crash();
+        int kept = cluster.committed();
+        cluster.commit(10);
+        cluster.runMillis(1_000);
+        cluster.node(3).crash();
+        cluster.node(2).restartWith(new MemoryDisk());
+        cluster.node(1).start();
+        cluster.runMillis(100);
+        cluster.history(0).giveUpAfter(kept);
+        cluster.node(1).replica().forceRejoin();
+        cluster.node(2).replica().forceRejoin();
+        cluster.commit(20);
+
+        cluster.node(3).start();
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.node(3).status().role()).isEqualTo(Role.STOPPED);
+    }
+
+    @Test
+    void aCheckpointThatIsDurableBeforeItsGroupsFirstRecordPutsNoOtherGroupInDoubt() {
+        var sole = Cluster.of(1);
+        sole.commit(300);
+        Node node = sole.node(1);
+        node.crash();
+        // A newcomer does not wait for the log when it fetches a checkpoint, and then the power may go.
+        String checkpoint = node.disk().namesLike(CHECKPOINTS).get(0);
+        node.disk().put(checkpoint.replace("group-0", "group-7"), node.disk().get(checkpoint));
+
+        node.start();
+
+        assertThat(node.disk().namesLike(".*incomplete")).containsExactly("group-7.incomplete");
+        sole.commit(1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStoppedReplicaKeepsItsEntriesButNotTheOtherGroupsLog(boolean stopsWhileStarting) {

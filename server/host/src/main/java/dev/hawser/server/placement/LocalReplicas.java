@@ -237,7 +237,7 @@ public final class LocalReplicas {
             return;
         }
         replica.tell(supervisor -> {
-            boolean discarded = supervisor.discardIfObsolete(toldToLeave, entry.floor());
+            boolean discarded = supervisor.discardIfObsolete(toldToLeave, entry);
             control.loop().execute(() -> {
                 going.remove(group);
                 if (discarded) {

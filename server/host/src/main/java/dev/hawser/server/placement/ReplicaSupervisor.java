@@ -130,12 +130,14 @@ final class ReplicaSupervisor {
     /**
      * Discards a replica that the directory does not give to this server, and tells whether it did. A directory that was
      * rolled back knows nothing of the replica either. So unless it has told this server to leave, its floor must cover
-     * all that was committed here. A replica that has stopped, or has been outlived, may hold the last copy of some commits, and always stays.
+     * all that was committed here. Neither shows that no force has dropped those commits, so a replica of the group must say
+     * that it has them. A replica that has stopped, or has been outlived, may hold their last copy, and always stays.
      */
-    boolean discardIfObsolete(boolean toldToLeave, Position floor) {
+    boolean discardIfObsolete(boolean toldToLeave, GroupEntry entry) {
         if (replica.status().role() == Role.STOPPED) {
             return false;
         }
+        Position floor = entry.floor();
         Position committed = replica.committed();
         boolean covered = floor.term() >= committed.term() && floor.index() >= committed.index();
         if (replica.isOutlived() || !(toldToLeave || covered)) {
@@ -144,6 +146,9 @@ final class ReplicaSupervisor {
                             + " may lack. The replica stops, and keeps its files: see 'hawser status'.",
                     group);
             replica.stop();
+            return false;
+        }
+        if (!replica.isKeptBy(entry.holders())) {
             return false;
         }
         LOG.info("Discarding this server's replica of group {}, which has moved", group);

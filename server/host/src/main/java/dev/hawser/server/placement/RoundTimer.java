@@ -73,6 +73,11 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public boolean isKeptBy(List<Integer> holders) {
+                return replica.isKeptBy(holders);
+            }
+
+            @Override
             public boolean isOutlived() {
                 return replica.isOutlived();
             }

@@ -40,7 +40,9 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
         REPLACED,
         INQUIRY,
         HOLDING,
-        ABSTENTION
+        ABSTENTION,
+        COMPARE,
+        COMPARED
     }
 
     public boolean rejoining() {
@@ -88,6 +90,11 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()).writeBoolean(holding.hasLog());
         } else if (message instanceof Message.Abstention abstention) {
             out.writeEnum(Kind.ABSTENTION).writeLong(abstention.round());
+        } else if (message instanceof Message.Compare compare) {
+            compare.committed().write(out.writeEnum(Kind.COMPARE));
+        } else if (message instanceof Message.Compared compared) {
+            compared.committed().write(out.writeEnum(Kind.COMPARED));
+            out.writeBoolean(compared.isKept());
         } else if (message instanceof Message.Offer offer) {
             writeBeat(offer.beat(), out.writeEnum(Kind.OFFER));
             offer.last().write(out);
@@ -142,6 +149,8 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             case INQUIRY -> new Message.Inquiry();
             case HOLDING -> new Message.Holding(in.readBoolean(), in.readBoolean());
             case ABSTENTION -> new Message.Abstention(in.readLong());
+            case COMPARE -> new Message.Compare(Position.read(in));
+            case COMPARED -> new Message.Compared(Position.read(in), in.readBoolean());
             case OFFER ->
                 new Message.Offer(
                         readBeat(in), Position.read(in), Terms.read(in), in.readVarint(), Position.readIndex(in));

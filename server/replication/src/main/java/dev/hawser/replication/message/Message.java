@@ -62,6 +62,11 @@ public sealed interface Message {
     /** Answers an {@link Inquiry}, also while the replica is still reading its checkpoint. */
     record Holding(boolean isStarting, boolean hasLog) implements Message {}
 
+    /** Asks, for a replica that has left, whether the group still has the last entry that it knows to be committed. */
+    record Compare(Position committed) implements Message {}
+
+    record Compared(Position committed, boolean isKept) implements Message {}
+
     /** Takes the place of an {@link Append} when the entries that a follower needs are gone. */
     record Offer(Beat beat, Position last, Terms terms, long sizeBytes, long commitIndex) implements Message {}
 

@@ -140,6 +140,10 @@ final class Context {
         }
     }
 
+    boolean acceptsLoss() {
+        return acceptsLoss;
+    }
+
     void noteFoundedAnew() {
         foundedAnew = true;
     }

@@ -16,6 +16,12 @@ final class Force {
     /** How many election timeouts a replica that lacks data waits for the others. One that does not waits for one. */
     private static final int INCOMPLETE_TIMEOUTS = 10;
 
+    /**
+     * The history that is given up may have had terms of which nobody here knows. Entries with the same term and index pass
+     * for the same, so the group goes on far beyond those, and at a distance that another force is unlikely to choose.
+     */
+    private static final int SKIPPED_TERMS = 20_000;
+
     private final Context context;
     private List<Integer> wanted = List.of();
     private List<Integer> holders = List.of();
@@ -79,6 +85,9 @@ final class Force {
             return List.of();
         }
         lacksData |= context.log.isIncomplete();
+        if (!context.acceptsLoss()) {
+            participant.skipTerms(context.loop.random().nextInt(SKIPPED_TERMS, 2 * SKIPPED_TERMS));
+        }
         context.acceptLoss();
         Set<Integer> others = new TreeSet<>(holders);
         others.addAll(participant.voters());

@@ -4,6 +4,7 @@ import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicaStatus.Role;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointFiles;
+import dev.hawser.replication.checkpoint.CheckpointHeader;
 import dev.hawser.replication.checkpoint.StoredCheckpoint;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
@@ -78,6 +79,15 @@ final class Participant implements Raft.Sender {
     @Nullable
     StoredCheckpoint stuckAt() {
         return player.index() == raft.commitIndex() ? checkpointer.stuckAt() : null;
+    }
+
+    /** Returns the header that a checkpoint of all that has been applied would have. */
+    CheckpointHeader applied() {
+        return player.checkpointHeader();
+    }
+
+    void skipTerms(int count) {
+        raft.restart(Math.max(raft.term(), context.floorTerm()) + count, false);
     }
 
     List<Entry> entriesAfter(long index) {

@@ -47,6 +47,7 @@ final class RaftReplica implements Replica {
     private Members founders = new Members(List.of(), List.of());
     private Position floor = Position.START;
     private Position recoveredLast = Position.START;
+    private Position keptByGroup = Position.START;
     private boolean discarded;
 
     RaftReplica(Context context, StateMachine machine, CheckpointFiles files, Runnable onDiscarded) {
@@ -195,10 +196,35 @@ final class RaftReplica implements Replica {
                 context.send(from, new Message.Holding(participant == null, hasLog));
             } else if (envelope.message() instanceof Message.Holding holding) {
                 force.onAnswer(holding);
+            } else if (envelope.message() instanceof Message.Compare compare) {
+                onCompare(from, compare.committed());
+            } else if (envelope.message() instanceof Message.Compared compared) {
+                onCompared(compared);
             } else if (participant != null) {
                 participant.receive(from, envelope);
             }
         });
+    }
+
+    /** A replica that is not admitted may be from the lost history itself, and one that lags cannot tell yet. */
+    private void onCompare(int from, Position committed) {
+        if (participant == null || !context.isAdmitted()) {
+            return;
+        }
+        CheckpointHeader applied = participant.applied();
+        if (applied.last().index() >= committed.index()) {
+            context.send(from, new Message.Compared(committed, !applied.terms().excludes(committed)));
+        } else if (applied.last().term() > committed.term()) {
+            context.send(from, new Message.Compared(committed, false));
+        }
+    }
+
+    private void onCompared(Message.Compared answer) {
+        if (answer.isKept()) {
+            keptByGroup = answer.committed();
+        } else if (answer.committed().equals(committed())) {
+            context.log.markOutlived(committed());
+        }
     }
 
     private void tick() {
@@ -330,6 +356,15 @@ final class RaftReplica implements Replica {
     @Override
     public boolean isOutlived() {
         return context.log.state().outlived();
+    }
+
+    @Override
+    public boolean isKeptBy(List<Integer> holders) {
+        if (committed().equals(keptByGroup)) {
+            return true;
+        }
+        holders.forEach(server -> context.send(server, new Message.Compare(committed())));
+        return false;
     }
 
     @Override

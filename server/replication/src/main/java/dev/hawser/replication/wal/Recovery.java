@@ -174,9 +174,11 @@ public final class Recovery {
             reason = "The data folder is a copy, and so may be an old one";
         } else if (found == null && !allGroups().isEmpty()) {
             reason = "The file that says how far the write-ahead log reaches is missing or damaged";
-        } else if (!lastStates.keySet().containsAll(checkpointIndexes.keySet())) {
-            reason = "The data folder has a checkpoint of which the write-ahead log knows nothing";
         } else {
+            // A newcomer's checkpoint can be durable before its first record, so this says nothing of other groups.
+            Set<Integer> unlogged = allGroups();
+            unlogged.removeAll(lastStates.keySet());
+            incomplete.addAll(disk, unlogged);
             return false;
         }
         if (!damaged) {

@@ -46,6 +46,8 @@ class DecoderFuzzerTest {
                 new Message.Abstention(-5),
                 new Message.Inquiry(),
                 new Message.Holding(true, false),
+                new Message.Compare(POSITION),
+                new Message.Compared(POSITION, true),
                 new Message.Offer(
                         new Message.Beat(1, POSITION, 9, 5, true), POSITION, Terms.NONE.after(POSITION), 100, 12),
                 new Message.Fetch(9, 50, 10),

@@ -17,11 +17,36 @@ import org.junit.jupiter.api.Test;
 class OutlivedReplicaTest {
     private final Scenario story = new Scenario(3, 4, 2);
     private final SimulatedClient office = story.connect("share1");
+    private final List<Integer> voters = status().groups().get(1).wanted();
+    private final SimulatedServer keeper = story.cluster.server(voters.get(0));
 
     @Test
     void itIsKeptAndReportedThoughItsServerIsDrainedAndRestarted() {
-        List<Integer> voters = status().groups().get(1).wanted();
-        SimulatedServer keeper = story.cluster.server(voters.get(0));
+        forceWithoutTheKeeper().run();
+        story.passMillis(3_000);
+        assertReported();
+
+        drainTheKeeper();
+        keeper.cutPower();
+        keeper.start();
+        story.passMillis(10_000);
+
+        assertReported();
+    }
+
+    @Test
+    void itIsKeptAndReportedThoughItsServerWasDrainedBeforeItHeardFromTheGroup() {
+        Runnable mend = forceWithoutTheKeeper();
+        drainTheKeeper();
+
+        mend.run();
+        story.passMillis(10_000);
+
+        assertReported();
+    }
+
+    /** Returns what lets the keeper hear its group again. */
+    private Runnable forceWithoutTheKeeper() {
         SimulatedServer emptied = story.cluster.server(voters.get(1));
         Runnable mend = cutOffInGroupOne(voters.get(2));
         story.append(story.connect("share0"), story.newLists(List.of("share0")));
@@ -33,18 +58,17 @@ class OutlivedReplicaTest {
         story.passMillis(8_000);
         admin("force-rejoin", Order.forGroup(1));
         story.passMillis(15_000);
-        mend.run();
-        story.passMillis(3_000);
-        String problem = "server %d has stopped its replicas of groups [1]".formatted(keeper.id());
-        assertThat(status().problems()).anyMatch(text -> text.startsWith(problem));
+        return mend;
+    }
 
+    private void drainTheKeeper() {
         admin("drain", Order.forServer(keeper.id()));
         story.passMillis(30_000);
         assertThat(status().groups().get(1).wanted()).doesNotContain(keeper.id());
-        keeper.cutPower();
-        keeper.start();
-        story.passMillis(10_000);
+    }
 
+    private void assertReported() {
+        String problem = "server %d has stopped its replicas of groups [1]".formatted(keeper.id());
         assertThat(status().problems()).anyMatch(text -> text.startsWith(problem));
     }
 

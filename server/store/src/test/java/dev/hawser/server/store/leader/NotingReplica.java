@@ -35,6 +35,11 @@ final class NotingReplica implements Replica {
     }
 
     @Override
+    public boolean isKeptBy(List<Integer> holders) {
+        return false;
+    }
+
+    @Override
     public boolean isOutlived() {
         return false;
     }
