@@ -6,12 +6,14 @@ Reports: P10. Harm: lost data. State: partly fixed.
 
 **Cause.** A sole voter has no other voter to ask, and could not tell an old disk from its own.
 
-**Fix.** A folder whose files were copied [is noticed by itself](old-copies-start-a-stopped-group.md). For a volume that was rolled back, the other servers are witnesses: each store tells them how far its log has got, and asks them before it starts its replicas. If one remembers more, the groups count as incomplete. An answer that comes after the wait of one second stops the replicas.
+**Fix.** A folder whose files were copied [is noticed by itself](old-copies-start-a-stopped-group.md). For a volume that was rolled back, the other servers are witnesses: each store tells them how far its log has got, which they save, and asks them before it starts its replicas. If one remembers more, the groups count as incomplete. An answer that comes after the wait of one second stops the replicas.
 
-If no server that has kept running is in reach, no fix is possible, as the start cannot be told from one after a loss of power. Witnesses also miss the last 100 ms.
+If no server that remembers more is in reach, no fix is possible, as the start cannot be told from one after a loss of power. Witnesses also miss the last 100 ms, and the last second before a crash of their own. A store that ran on out of reach and was started again may have written as many flushes as it had lost, and then passes.
 
-**Cost.** Two new messages between servers, only in clusters with one replica. There, a start waits a second if a server is down, and a folder that was copied needs `force-rejoin`.
+**Cost.** Three new messages between servers, and a small file that every server replaces once a second. With one replica, a start waits a second if a server is down, and a folder that was copied needs `force-rejoin`.
 
-**Test.** `LostFilesTest.aSoleVoterDoesNotAnswerFromAnOldCopy` and the first two of `SoleVoterTest`, which failed before the fix. On real servers the first reproduction now breaks no promise. `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` is expected to fail.
+**Test.** `LostFilesTest.aSoleVoterDoesNotAnswerFromAnOldCopy` and the first three of `SoleVoterTest`, which failed before the fix. On real servers the first reproduction now breaks no promise. `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` is expected to fail.
 
-**For users.** With one replica, a server whose whole volume was rolled back to a snapshot answers from it until it hears from a server that has kept running and knows better.
+**For users.** With one replica, a server whose whole volume was rolled back to a snapshot answers from it until it hears from a server that remembers later writes.
+
+**Review.** A second person found that the argument went too far: witnesses forgot everything when they restarted, so stopping the cluster, rolling one volume back and starting it went unnoticed. That was the expected failure. Witnesses now save what they know, and the story passes as `itStaysStoppedThoughTheOthersHaveRestartedToo`. The expected failure now rolls back all volumes.

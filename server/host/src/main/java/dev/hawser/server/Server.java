@@ -59,7 +59,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code control}: heartbeats, the copy of the directory, group 0's replica, placement and operators' commands;
  *   <li>{@code store-N}: the other groups' replicas, with {@code disk-log} and {@code disk-checkpoints} behind them;
  *   <li>{@code hub} and {@code lane-N}: the gateway;
- *   <li>{@code disk-chores}: saving the directory and the clock;
+ *   <li>{@code disk-chores}: saving the directory, the clock and what the witnesses know;
  *   <li>{@code chores}: whatever else is slow and rare. It never touches the disk, so operators are answered while that hangs.
  * </ul>
  */
@@ -146,7 +146,7 @@ public final class Server {
                 heap,
                 world.meters());
         ReplicaHost host = self.store() ? openLogs(settings, world) : null;
-        witnesses = new Witnesses(control, courier, host, heartbeats.run());
+        witnesses = new Witnesses(control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
                 ? new LocalReplicas(
                         control, placer, host, services, world.meters(), loops(world, "store-", settings.storeLoops()))
@@ -275,7 +275,7 @@ public final class Server {
         }
         timers.add(heartbeats.start());
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
-        timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveTime));
+        timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveClockAndWitnesses));
         if (gateway != null) {
             gateway.start();
         }
@@ -307,15 +307,19 @@ public final class Server {
     }
 
     private void reconcile() {
-        if (replicas != null && witnesses.mayStartReplicas()) {
-            replicas.reconcile();
+        if (replicas != null) {
+            replicas.reconcile(witnesses.haveBeenHeard());
         }
     }
 
-    private void saveTime() {
-        if (replicas != null && control.copy().saved() != null) {
+    private void saveClockAndWitnesses() {
+        if (control.copy().saved() == null) {
+            return;
+        }
+        if (replicas != null) {
             clockFile.save(clock.running());
         }
+        witnesses.save();
     }
 
     private boolean isHolder(Directory directory) {

@@ -48,6 +48,8 @@ record ServerMailbox(
             paths.onGaps(from, gaps);
         } else if (message instanceof ToServer.Flushed flushed) {
             witnesses.onFlushed(from, flushed);
+        } else if (message instanceof ToServer.AskRemembered ask) {
+            witnesses.onAsk(from, ask);
         } else if (message instanceof ToServer.Remembered remembered) {
             witnesses.onRemembered(from, remembered);
         } else if (message instanceof ToServer.Forward forward) {

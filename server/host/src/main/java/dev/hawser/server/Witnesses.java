@@ -4,6 +4,7 @@ import dev.hawser.replication.ReplicaHost;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
@@ -11,98 +12,149 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices a volume that was rolled back in a cluster with one replica, where no other voter would. Each store keeps
- * telling the other servers how far its log has got. After a start it asks what they remember, and starts its replicas
- * only when all have answered, or it has waited for a while. It runs on the control loop.
+ * Notices a volume that was rolled back, which nothing on it shows. Each store keeps telling the other servers how far its
+ * log has got, and they save that. After a start it asks what they remember, and elects no leader until all have answered,
+ * or it has waited for a while. If one remembers more than the log has, the store's groups count as incomplete. It runs on
+ * the control loop.
  */
 final class Witnesses {
     private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
 
     private final Control control;
     private final Courier courier;
+    private final ClusterClock clock;
+    private final WitnessFile file;
     private final @Nullable ReplicaHost host;
     private final long run;
     private final long flushesAtStart;
-    private final Map<Integer, Heard> heardByStore = new TreeMap<>();
+    private final Map<Integer, ToServer.Flushed> heardByStore;
     private final Set<Integer> answered = new TreeSet<>();
+    private final Set<Integer> askedBack = new TreeSet<>();
+
+    /** A witness that has heard nothing since this time remembers a disk that was replaced, or a loss that is known. */
+    private long trustedAt;
+
     private long waitedMicros;
-    private boolean rolledBack;
-    private boolean mayStart;
+    private State state;
 
-    private record Heard(long run, long flushes, long earlierFlushes) {}
-
-    /** A server that is no store has no host, and is only a witness. */
-    Witnesses(Control control, Courier courier, @Nullable ReplicaHost host, long run) {
-        this.control = control;
-        this.courier = courier;
-        this.host = host;
-        this.run = run;
-        flushesAtStart = host == null ? 0 : host.syncedFlushes();
+    private enum State {
+        WAITING,
+        /** The replicas go ahead, but an answer may still come. */
+        UNREFUTED,
+        NOTING_A_LOSS,
+        /** The log is new, or its groups have been marked as incomplete, so no answer could add anything. */
+        SETTLED
     }
 
-    boolean mayStartReplicas() {
+    /** A server that is no store has no host, and is only a witness. It reads the file, which blocks. */
+    Witnesses(
+            Control control,
+            Courier courier,
+            ClusterClock clock,
+            WitnessFile file,
+            @Nullable ReplicaHost host,
+            long run)
+            throws IOException {
+        this.control = control;
+        this.courier = courier;
+        this.clock = clock;
+        this.file = file;
+        this.host = host;
+        this.run = run;
+        WitnessFile.Memory memory = file.load();
+        heardByStore = memory.heardByStore();
+        trustedAt = memory.trustedAt();
+        flushesAtStart = host == null ? 0 : host.syncedFlushes();
+        state = host == null || flushesAtStart == 0 || host.foundLoss() ? State.SETTLED : State.WAITING;
+    }
+
+    /** Tells whether this server's replicas may elect leaders on the strength of their disk. */
+    boolean haveBeenHeard() {
         Directory directory = control.copy().saved();
-        if (!mayStart && !rolledBack && directory != null) {
-            mayStart = directory.layout().replicas() > 1
-                    || flushesAtStart == 0
-                    || answered.containsAll(othersIn(directory))
-                    || waitedMicros > control.paths().silence().redialMicros();
+        if (state == State.WAITING
+                && directory != null
+                && (answered.containsAll(othersIn(directory))
+                        || waitedMicros > control.paths().silence().redialMicros())) {
+            state = State.UNREFUTED;
         }
-        return mayStart;
+        return state == State.UNREFUTED || state == State.SETTLED;
     }
 
     void tick() {
         Directory directory = control.copy().latest();
-        if (host == null || directory == null || directory.layout().replicas() > 1) {
+        if (host == null || directory == null) {
             return;
         }
         waitedMicros += control.paths().silence().tickMicros();
-        // Until then the others must keep what they remember, in case this server crashes before it has taken note.
-        long flushes = mayStart ? host.syncedFlushes() : 0;
+        var flushed = new ToServer.Flushed(host.syncedFlushes(), clock.running());
         for (int server : othersIn(directory)) {
-            boolean asks = flushesAtStart > 0 && !rolledBack && !answered.contains(server);
-            courier.send(Mailbox.ofServer(server), new ToServer.Flushed(run, flushes, asks));
+            // A witness must keep what it remembers until this disk has taken note of it.
+            if (awaits(server)) {
+                courier.send(Mailbox.ofServer(server), new ToServer.AskRemembered(run));
+            } else if (state != State.NOTING_A_LOSS) {
+                courier.send(Mailbox.ofServer(server), flushed);
+            }
         }
+    }
+
+    void save() {
+        if (state == State.SETTLED) {
+            trustedAt = clock.running();
+        }
+        file.save(new WitnessFile.Memory(trustedAt, heardByStore));
     }
 
     void onFlushed(int store, ToServer.Flushed news) {
-        Heard known = heardByStore.getOrDefault(store, new Heard(0, 0, 0));
-        long earlierFlushes = known.run() == news.run() ? known.earlierFlushes() : known.flushes();
-        if (news.flushes() > 0) {
-            heardByStore.put(store, new Heard(news.run(), news.flushes(), earlierFlushes));
+        heardByStore.put(store, news);
+    }
+
+    /** A server that has just started may complete a majority, so it hears this one's question no later than its own answer. */
+    void onAsk(int store, ToServer.AskRemembered ask) {
+        if (awaits(store) && askedBack.add(store)) {
+            courier.send(Mailbox.ofServer(store), new ToServer.AskRemembered(run));
         }
-        if (news.asks()) {
-            courier.send(Mailbox.ofServer(store), new ToServer.Remembered(news.run(), earlierFlushes));
-        }
+        var last = heardByStore.getOrDefault(store, ToServer.Flushed.NEVER);
+        courier.send(Mailbox.ofServer(store), new ToServer.Remembered(ask.run(), last));
     }
 
     void onRemembered(int witness, ToServer.Remembered answer) {
-        if (host == null || answer.run() != run || rolledBack || !answered.add(witness)) {
+        if (host == null || answer.run() != run || !awaits(witness)) {
             return;
         }
-        if (answer.flushes() > flushesAtStart) {
-            rolledBack = true;
+        answered.add(witness);
+        if (answer.last().flushes() > flushesAtStart && answer.last().time() >= trustedAt) {
             distrust(host, "it was rolled back, as server " + witness + " has heard of later writes to it");
         }
     }
 
+    private boolean awaits(int witness) {
+        return (state == State.WAITING || state == State.UNREFUTED) && !answered.contains(witness);
+    }
+
     private void distrust(ReplicaHost replicas, String reason) {
-        LOG.error("This server's disk has lost data: {}. Its groups stay stopped: see 'hawser status'.", reason);
-        boolean late = mayStart;
+        LOG.error(
+                "This server's disk has lost data: {}. A group in which that holds for most replicas stays stopped: see"
+                        + " 'hawser status'.",
+                reason);
+        boolean hasServedAlone = state == State.UNREFUTED && hasSoleVoters();
+        state = State.NOTING_A_LOSS;
         replicas.markIncomplete(() -> {
-            if (late) {
+            if (hasServedAlone) {
                 replicas.fail(new IOException(reason));
-            } else {
-                control.loop().execute(() -> mayStart = true);
             }
+            control.loop().execute(() -> state = State.SETTLED);
         });
+    }
+
+    private boolean hasSoleVoters() {
+        Directory directory = control.copy().latest();
+        return directory != null && directory.layout().replicas() == 1;
     }
 
     private List<Integer> othersIn(Directory directory) {

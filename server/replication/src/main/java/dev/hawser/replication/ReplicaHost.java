@@ -24,6 +24,9 @@ public interface ReplicaHost {
     /** Returns how many flushes the log has synced in its life. It is lower after a start only if the disk has lost some. */
     long syncedFlushes();
 
+    /** Tells whether this start has found that the disk may lack something, and so has marked all its groups as incomplete. */
+    boolean foundLoss();
+
     /** Notes that the groups on the disk may lack confirmed data, and runs the task on the log's loop once that is durable. */
     void markIncomplete(Runnable whenSynced);
 

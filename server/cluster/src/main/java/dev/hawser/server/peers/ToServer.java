@@ -184,24 +184,37 @@ public sealed interface ToServer extends Message {
         }
     }
 
-    /**
-     * A store's word on how far its disk has got, in a cluster with one replica.
-     *
-     * @param flushes how many flushes its log has synced, or 0 while it does not trust its disk
-     * @param asks whether it wants a {@code Remembered}
-     */
-    record Flushed(long run, long flushes, boolean asks) implements ToServer {
+    /** A store's word that its log had synced so many flushes by that cluster time. */
+    record Flushed(long flushes, long time) implements ToServer {
+        public static final Flushed NEVER = new Flushed(0, 0);
+
+        public static Flushed readFields(ByteReader in) {
+            return new Flushed(in.readVarint(), in.readVarint());
+        }
+
+        public void writeFields(ByteWriter out) {
+            out.writeVarint(flushes).writeVarint(time);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(50).writeLong(run).writeVarint(flushes).writeBoolean(asks);
+            writeFields(out.writeByte(50));
         }
     }
 
-    /** Tells a run of a store what the sender last heard in a {@code Flushed} of an earlier run, or 0. */
-    record Remembered(long run, long flushes) implements ToServer {
+    /** Asks for the last {@code Flushed} that was heard from the sender, which has just started. */
+    record AskRemembered(long run) implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(51).writeLong(run).writeVarint(flushes);
+            out.writeByte(55).writeLong(run);
+        }
+    }
+
+    /** Answers an {@code AskRemembered}. */
+    record Remembered(long run, Flushed last) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            last.writeFields(out.writeByte(51).writeLong(run));
         }
     }
 
@@ -242,10 +255,11 @@ public sealed interface ToServer extends Message {
             case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
             case 40 -> new OtherHistory(History.read(in));
-            case 50 -> new Flushed(in.readLong(), in.readVarint(), in.readBoolean());
-            case 51 -> new Remembered(in.readLong(), in.readVarint());
+            case 50 -> Flushed.readFields(in);
+            case 51 -> new Remembered(in.readLong(), Flushed.readFields(in));
             case 52 -> new AskCommitted(in.readVarint());
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
+            case 55 -> new AskRemembered(in.readLong());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

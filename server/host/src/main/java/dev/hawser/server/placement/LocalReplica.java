@@ -10,6 +10,7 @@ import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.meters.Meters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ final class LocalReplica {
             GroupService.Factory services,
             Meters meters,
             GroupEntry group,
-            Loop loop) {
+            Loop loop,
+            BooleanSupplier mayElect) {
         this.loop = loop;
         self = control.self();
         meantToLead = group.preferredLeader() == self;
@@ -48,7 +50,7 @@ final class LocalReplica {
             Replica replica = host.start(group.number(), group.founders(), group.floor(), loop, rounds);
             service.start(rounds.timing(replica));
             supervisor.complete(
-                    new ReplicaSupervisor(control, group.number(), loop, service, replica, rounds, this::onStatus));
+                    new ReplicaSupervisor(control, group.number(), loop, service, replica, rounds, mayElect, this::onStatus));
         });
     }
 

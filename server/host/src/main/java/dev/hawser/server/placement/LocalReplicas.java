@@ -54,6 +54,9 @@ public final class LocalReplicas {
 
     private boolean stopping;
 
+    /** The replicas' loops read it. */
+    private volatile boolean mayElect;
+
     public LocalReplicas(
             Control control,
             Placer placer,
@@ -70,10 +73,16 @@ public final class LocalReplicas {
         unstartedOnDisk = new TreeSet<>(host.groupsOnDisk());
     }
 
-    /** Takes the next steps. It is called whenever a version of the directory has been saved, and now and then. */
-    public void reconcile() {
+    /**
+     * Takes the next steps. It is called whenever a version of the directory has been saved, and now and then.
+     *
+     * @param isDiskChecked whether the other servers have had their chance to say that this one's disk was rolled back.
+     *     Until then a replica may follow a leader, but elects none, and a sole voter does not start.
+     */
+    public void reconcile(boolean isDiskChecked) {
         Directory directory = control.copy().saved();
-        if (directory == null || stopping) {
+        mayElect = isDiskChecked;
+        if (directory == null || stopping || (!isDiskChecked && directory.layout().replicas() == 1)) {
             return;
         }
         if (atStart == null) {
@@ -100,7 +109,7 @@ public final class LocalReplicas {
         } else if (announcing.contains(number) || group.unstarted().contains(control.self())) {
             announceFirstStart(number);
         } else if (unstartedOnDisk.remove(number) || holder) {
-            var started = new LocalReplica(control, host, services, meters, group, loopFor(group));
+            var started = new LocalReplica(control, host, services, meters, group, loopFor(group), () -> mayElect);
             running.put(number, started);
             if (firstStarts.remove(number)) {
                 started.tell(ReplicaSupervisor::noteFirstRun);

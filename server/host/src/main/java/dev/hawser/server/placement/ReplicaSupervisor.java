@@ -18,6 +18,7 @@ import dev.hawser.server.peers.Paths;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class ReplicaSupervisor {
     private final GroupService service;
     private final Replica replica;
     private final RoundTimer rounds;
+    private final BooleanSupplier mayElect;
     private final Consumer<ReplicaStatus> onStatus;
     private final Timer timer;
     private final SingleFlight checking = new SingleFlight();
@@ -61,6 +63,7 @@ final class ReplicaSupervisor {
             GroupService service,
             Replica replica,
             RoundTimer rounds,
+            BooleanSupplier mayElect,
             Consumer<ReplicaStatus> onStatus) {
         this.control = control;
         this.group = group;
@@ -68,6 +71,7 @@ final class ReplicaSupervisor {
         this.service = service;
         this.replica = replica;
         this.rounds = rounds;
+        this.mayElect = mayElect;
         this.onStatus = onStatus;
         outageId = loop.random().nextLong();
         nextHandOverMicros = loop.nowMicros();
@@ -204,7 +208,7 @@ final class ReplicaSupervisor {
                 hasReadDirectory = true;
                 passOnFloor();
             });
-        } else if (directory != null && !closed) {
+        } else if (directory != null && !closed && mayElect.getAsBoolean()) {
             GroupEntry entry = directory.layout().group(group);
             replica.learn(entry.floor(), entry.wanted(), entry.holders());
         }

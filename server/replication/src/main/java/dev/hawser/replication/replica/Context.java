@@ -124,8 +124,14 @@ final class Context {
         if (!completing && !log.isIncomplete()) {
             admittedIndex = index;
             acceptsLoss = false;
-        } else if (!completing) {
-            // A replica that is seen to have recovered must not be incomplete again after a crash.
+        } else {
+            complete();
+        }
+    }
+
+    /** A replica that is seen to have recovered must not be incomplete again after a crash. */
+    private void complete() {
+        if (!completing) {
             completing = true;
             log.markComplete(() -> post(() -> completing = false));
         }
@@ -175,6 +181,10 @@ final class Context {
         long now = loop.nowMicros();
         listenedMicros += Math.min(now - lastTickMicros, 2 * settings.tickMicros());
         lastTickMicros = now;
+        if (isAdmitted() && log.isIncomplete()) {
+            // The news that the disk was old has come after the replica had caught up.
+            complete();
+        }
     }
 
     /** Sets what follows every step, to act on what the step changed. */

@@ -40,6 +40,7 @@ public final class Host implements ReplicaHost {
     private final Map<Integer, Stored> stored = new TreeMap<>();
     private final List<Integer> groupsOnDisk = new ArrayList<>();
     private final boolean hasDamagedLog;
+    private final boolean foundLoss;
     private @Nullable CompletableFuture<Void> closed;
 
     /** What the disk holds of a group that is not running. The index is 0 if there is no checkpoint. */
@@ -54,6 +55,7 @@ public final class Host implements ReplicaHost {
         Disk disk = guarded.unguarded();
         Map<Integer, Long> checkpointIndexes = CheckpointFolder.scan(disk);
         Recovery recovery = Recovery.read(disk, checkpointIndexes);
+        foundLoss = recovery.foundLoss();
         Set<Integer> groups = new TreeSet<>(recovery.states().keySet());
         groups.addAll(checkpointIndexes.keySet());
         for (int group : groups) {
@@ -109,6 +111,11 @@ public final class Host implements ReplicaHost {
     @Override
     public long syncedFlushes() {
         return wal.syncedSequence();
+    }
+
+    @Override
+    public boolean foundLoss() {
+        return foundLoss;
     }
 
     @Override

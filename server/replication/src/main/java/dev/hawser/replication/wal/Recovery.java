@@ -43,6 +43,7 @@ public final class Recovery {
     private int intactStart;
     private int intactEnd;
     private boolean damaged;
+    private boolean doubted;
 
     private Recovery(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
         this.disk = disk;
@@ -62,9 +63,9 @@ public final class Recovery {
         Extent.Found found = Extent.read(disk);
         recovery.damaged |=
                 found != null && recovery.lastSequence < found.extent().sequence();
-        boolean doubted = recovery.doubt(found);
+        recovery.doubted = recovery.doubt(found);
         recovery.tidy(numbers);
-        if (found == null || doubted || recovery.damaged) {
+        if (found == null || recovery.foundLoss()) {
             new Extent(recovery.segments.oldestNumber(), recovery.lastSequence).write(disk);
         }
         return recovery;
@@ -82,6 +83,11 @@ public final class Recovery {
 
     public boolean isIncomplete(int group) {
         return incomplete.contains(group);
+    }
+
+    /** Tells whether all groups have been marked as incomplete. */
+    public boolean foundLoss() {
+        return damaged || doubted;
     }
 
     Segments segments() {

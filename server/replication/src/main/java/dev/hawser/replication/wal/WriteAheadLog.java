@@ -43,6 +43,7 @@ public final class WriteAheadLog {
     private boolean flushPosted;
 
     private volatile long syncedSequence;
+    private volatile boolean markingAll;
     private Disk.@Nullable File file;
     private boolean preallocated;
     private long offset;
@@ -89,7 +90,7 @@ public final class WriteAheadLog {
     }
 
     boolean isIncomplete(int group) {
-        return incomplete.contains(group);
+        return markingAll || incomplete.contains(group);
     }
 
     /** Changes a group's note after the records that were submitted before, and runs the task once that is durable. */
@@ -106,12 +107,14 @@ public final class WriteAheadLog {
                 }));
     }
 
-    /** Notes that every group in the log is incomplete, and runs the task once that is durable. */
+    /** Notes that every group in the log is incomplete, which holds at once, and runs the task once that is durable. */
     public void markAllIncomplete(Runnable whenSynced) {
+        markingAll = true;
         submit(
                 null,
                 () -> guarded.attempt(disk -> {
                     incomplete.addAll(disk, segments.states().keySet());
+                    markingAll = false;
                     whenSynced.run();
                 }));
     }

@@ -83,6 +83,51 @@ class DataFolderTest {
     }
 
     @Test
+    void snapshotsOfMostVolumesStopTheGroupIfAServerThatLacksTheCommitsRemembersMore() {
+        var site = Site.running(3, 1, "", "", "");
+        List<SimulatedDisk> old = List.of(site.disk(1).copy(), site.disk(2).copy());
+        Runnable mend = site.loseRaftMessagesTo(3);
+        site.create(1, "lost");
+        site.runFor(2);
+        site.crash(1, 2, 3);
+        site.putDisk(1, old.get(0));
+        site.putDisk(2, old.get(1));
+        mend.run();
+
+        site.start(1);
+        site.start(2);
+        site.runFor(3);
+        site.start(3);
+        site.runFor(10);
+
+        assertThat(site.status().groups()).allMatch(group -> group.leader() == 0);
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("stays stopped"));
+    }
+
+    @Test
+    void aServerThatSleptThroughTheReplacementOfDisksRaisesNoAlarm() {
+        var site = Site.running(3, 1, "", "", "", "");
+        site.admin("drain", Order.forServer(4));
+        site.settle();
+        for (int i = 0; i < 200; i++) {
+            site.create(1, "share" + i);
+        }
+        site.runFor(2);
+        site.crash(4);
+        for (int id = 1; id <= 2; id++) {
+            site.crash(id);
+            site.wipe(id);
+            site.start(id);
+            site.runFor(5);
+        }
+
+        site.crash(1, 2, 3);
+        List.of(4, 1, 2, 3).forEach(site::start);
+
+        assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @Test
     void aServerThatHasLeftDiscardsTheReplicasOnItsOldDisk() {
         var site = Site.running(3, 2, "", "", "", "");
         SimulatedDisk old = site.disk(3).copy();

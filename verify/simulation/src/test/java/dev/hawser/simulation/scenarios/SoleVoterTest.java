@@ -25,6 +25,9 @@ class SoleVoterTest {
             .findFirst()
             .orElseThrow();
 
+    private final List<SimulatedDisk> oldDisks =
+            story.cluster.servers().stream().map(server -> server.disk().copy()).toList();
+
     @BeforeEach
     void rollBack() {
         SimulatedDisk old = store.disk().copy();
@@ -68,11 +71,23 @@ class SoleVoterTest {
     }
 
     @Test
+    void itStaysStoppedThoughTheOthersHaveRestartedToo() {
+        story.passMillis(1_000);
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.passMillis(10_000);
+
+        assertThat(problems()).anyMatch(problem -> problem.contains("stays stopped"));
+    }
+
+    @Test
     @ExpectedToFail(
             value = "journal/bugs/a-sole-voter-answers-from-an-old-disk.md",
             withExceptions = AssertionError.class)
     void itStaysStoppedThoughNoServerRemembersMore() {
-        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        for (int i = 0; i < oldDisks.size(); i++) {
+            story.cluster.servers().get(i).swapDisk(oldDisks.get(i));
+        }
         story.cluster.servers().forEach(SimulatedServer::start);
         story.passMillis(10_000);
 

@@ -1,0 +1,13 @@
+# A forced group uses a term of its lost history again
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**How it showed.** A leader crashed, and the other two servers committed in the next term. Then one of those was down and the other had an empty disk, and the group was forced. When the absent server came back, it applied the lost commits as a follower, and so held other data than its group.
+
+**Cause.** The forced group elected its leader in the next term that it knew of, which the lost history had used from the same index. Entries with the same term and index pass for the same, so no comparison showed that the logs had parted.
+
+**Fix.** A replica that obeys a force skips between 20,000 and 40,000 terms, chosen at random. A lost history would have to have had as many elections, or a force of its own that chose nearly the same number.
+
+**Cost.** Terms look large after a force. They end at 2^30, which leaves room for thousands of forces.
+
+**Test.** `LostFilesTest.aForcedGroupDoesNotUseATermOfTheHistoryThatItLost`, which failed before the fix.

@@ -1,0 +1,100 @@
+package dev.hawser.server;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.server.peers.ToServer.Flushed;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps what {@link Witnesses} know through a restart. A file that is old or damaged only makes a worse witness.
+ *
+ * <pre>
+ * checksum of the rest (4 bytes) | trusted at (varint) | for each store: its id, flushes and time (varints)
+ * </pre>
+ */
+final class WitnessFile {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+    private static final String NAME = "witness";
+    private static final String UNFINISHED = NAME + ".writing";
+    private static final int MAX_BYTES = 1 << 20;
+
+    private final Disk disk;
+    private final Loop diskLoop;
+    private final AtomicBoolean saving = new AtomicBoolean();
+
+    /** @param trustedAt a cluster time by which every earlier loss on this server's own disk had been noticed */
+    record Memory(long trustedAt, Map<Integer, Flushed> heardByStore) {}
+
+    WitnessFile(Disk disk, Loop diskLoop) {
+        this.disk = disk;
+        this.diskLoop = diskLoop;
+    }
+
+    /** It blocks. */
+    Memory load() throws IOException {
+        Map<Integer, Flushed> heard = new TreeMap<>();
+        if (!disk.list().contains(NAME)) {
+            return new Memory(0, heard);
+        }
+        ByteBuffer bytes;
+        try (Disk.File file = disk.open(NAME)) {
+            bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));
+            file.read(0, bytes);
+        }
+        if (bytes.capacity() <= Integer.BYTES || bytes.getInt(0) != checksum(bytes)) {
+            return new Memory(0, heard);
+        }
+        var in = new ByteReader(bytes.array(), Integer.BYTES, bytes.capacity() - Integer.BYTES);
+        long trustedAt = in.readVarint();
+        while (in.hasMore()) {
+            heard.put(in.readInt(), Flushed.readFields(in));
+        }
+        return new Memory(trustedAt, heard);
+    }
+
+    /** Starts saving, unless the disk is still busy with the last. */
+    void save(Memory memory) {
+        if (!saving.compareAndSet(false, true)) {
+            return;
+        }
+        var out = new ByteWriter().writeVarint(memory.trustedAt());
+        memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
+        ByteBuffer bytes =
+                ByteBuffer.allocate(Integer.BYTES + out.size()).putInt(0).put(out.toArray());
+        bytes.putInt(0, checksum(bytes));
+        diskLoop.execute(() -> {
+            try {
+                write(bytes);
+            } catch (IOException failure) {
+                // The log and the directory report a disk that has failed.
+                LOG.debug("Cannot save what the stores have said of their disks", failure);
+            }
+            saving.set(false);
+        });
+    }
+
+    private void write(ByteBuffer bytes) throws IOException {
+        try (Disk.File file = disk.open(UNFINISHED)) {
+            file.write(0, bytes.rewind());
+            file.truncate(bytes.capacity());
+            file.sync();
+        }
+        disk.rename(UNFINISHED, NAME);
+        disk.syncFolder();
+    }
+
+    private static int checksum(ByteBuffer bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes.slice(Integer.BYTES, bytes.capacity() - Integer.BYTES));
+        return (int) crc.getValue();
+    }
+}
