@@ -11,3 +11,5 @@ Reports: R2. Harm: lost data. State: fixed.
 **Cost.** One more write and fsync at a start. A server whose disk still fails now exits at its start, where it used to run without replicas.
 
 **Test.** `LostFilesTest.aRestartDoesNotBelieveAFlushWhoseSyncFailed`, which failed before the fix. On real ext4 the first reproduction now loses nothing. The disks of the storms and of the simulation now fail an fsync as Linux does, and a restart without a reboot follows.
+
+**Review.** A second person found a narrow gap: the start read the flush a second time to write it, and the cache could have let it go in between. It now writes the bytes that it checked. The test has a second case for that, which failed before.

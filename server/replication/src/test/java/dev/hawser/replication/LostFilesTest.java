@@ -31,8 +31,9 @@ class LostFilesTest {
     private static final String CHECKPOINTS = ".*\\.checkpoint";
     private static final String SEGMENTS = "wal-\\d+";
 
-    @Test
-    void aRestartDoesNotBelieveAFlushWhoseSyncFailed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestartDoesNotBelieveAFlushWhoseSyncFailed(boolean cacheIsShort) {
         var cluster = Cluster.of(3);
         cluster.runMillis(3_000);
         cluster.nodes().forEach(node -> node.disk().failNextSync());
@@ -41,6 +42,9 @@ class LostFilesTest {
         assertThat(cluster.nodes()).allMatch(node -> node.diskFailures().size() == 1);
 
         cluster.nodes().forEach(Node::kill);
+        if (cacheIsShort) {
+            cluster.nodes().forEach(node -> node.disk().evictOnceRead());
+        }
         cluster.nodes().forEach(Node::start);
         cluster.commit(10);
         cluster.nodes().forEach(Node::restart);

@@ -7,6 +7,7 @@ import dev.hawser.replication.world.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class Recovery {
     private long lastSequence;
     private int intactStart;
     private int intactEnd;
+    private byte[] lastFlush = new byte[0];
     private boolean damaged;
     private boolean doubted;
 
@@ -123,6 +125,9 @@ public final class Recovery {
                 intactEnd = flush.end();
             }
             offset = flush.end();
+        }
+        if (segments.newestNumber() == number) {
+            lastFlush = Arrays.copyOfRange(file, intactStart, intactEnd);
         }
     }
 
@@ -241,13 +246,11 @@ public final class Recovery {
 
     /**
      * Its fsync may have failed. Linux then keeps it in the cache but never writes it, so the log would go on behind a hole.
-     * Nothing is written after a failure, so no earlier flush can be like that.
+     * Nothing is written after a failure, so no earlier flush can be like that. It is not read again, as the cache may have let it go.
      */
     private void rewriteLastFlush(long number) throws IOException {
         try (Disk.File file = disk.open(Segments.name(number))) {
-            ByteBuffer flush = ByteBuffer.allocate(intactEnd - intactStart);
-            file.read(intactStart, flush);
-            file.write(intactStart, flush.flip());
+            file.write(intactStart, ByteBuffer.wrap(lastFlush));
             file.sync();
         }
     }
