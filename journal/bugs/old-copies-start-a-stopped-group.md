@@ -17,3 +17,4 @@ No fix is possible for snapshots of all volumes: the servers then hold the same 
 **For users.** If most of a group's volumes are rolled back to snapshots, or its folders are copied back on a file system that keeps no times of birth, and no server that remembers later writes is in reach at the start, the group can start without its later commits and without a warning.
 
 **Review.** A second person found the argument sound only for snapshots of all volumes, and built the witnesses for three replicas too (`DataFolderTest.snapshotsOfMostVolumesStopTheGroupIfAServerThatLacksTheCommitsRemembersMore`, which failed before). The false alarm that had stood against that is gone, as a store ignores what was heard before its present log began (`aServerThatSleptThroughTheReplacementOfDisksRaisesNoAlarm`, which fails without that rule). JDK 17 and 25 give the same time of birth on ext4. No other file system was tried.
+`LostHistoryTest` rolls back all stores under running gateways, which would now object. It keeps them out of reach until the elections are over, so it still tests a loss that no store has noticed, with the same assertions.

@@ -146,7 +146,8 @@ public final class Server {
                 heap,
                 world.meters());
         ReplicaHost host = self.store() ? openLogs(settings, world) : null;
-        witnesses = new Witnesses(control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
+        witnesses = new Witnesses(
+                control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
                 ? new LocalReplicas(
                         control, placer, host, services, world.meters(), loops(world, "store-", settings.storeLoops()))
@@ -274,6 +275,7 @@ public final class Server {
             control.copy().resume(saved);
         }
         timers.add(heartbeats.start());
+        witnesses.start(this::reconcile);
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
         timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveClockAndWitnesses));
         if (gateway != null) {

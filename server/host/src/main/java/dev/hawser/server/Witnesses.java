@@ -40,6 +40,7 @@ final class Witnesses {
     /** A witness that has heard nothing since this time remembers a disk that was replaced, or a loss that is known. */
     private long trustedAt;
 
+    private Runnable onAnswer = () -> {};
     private long waitedMicros;
     private State state;
 
@@ -86,12 +87,24 @@ final class Witnesses {
         return state == State.UNREFUTED || state == State.SETTLED;
     }
 
+    /** Asks without waiting for the first tick, and runs the task whenever an answer has come. */
+    void start(Runnable onAnswer) {
+        this.onAnswer = onAnswer;
+        speak();
+    }
+
     void tick() {
+        if (control.copy().latest() != null) {
+            waitedMicros += control.paths().silence().tickMicros();
+        }
+        speak();
+    }
+
+    private void speak() {
         Directory directory = control.copy().latest();
         if (host == null || directory == null) {
             return;
         }
-        waitedMicros += control.paths().silence().tickMicros();
         var flushed = new ToServer.Flushed(host.syncedFlushes(), clock.running());
         for (int server : othersIn(directory)) {
             // A witness must keep what it remembers until this disk has taken note of it.
@@ -131,6 +144,7 @@ final class Witnesses {
         if (answer.last().flushes() > flushesAtStart && answer.last().time() >= trustedAt) {
             distrust(host, "it was rolled back, as server " + witness + " has heard of later writes to it");
         }
+        onAnswer.run();
     }
 
     private boolean awaits(int witness) {

@@ -49,8 +49,8 @@ final class LocalReplica {
             var rounds = new RoundTimer(service.machine(), loop, meters);
             Replica replica = host.start(group.number(), group.founders(), group.floor(), loop, rounds);
             service.start(rounds.timing(replica));
-            supervisor.complete(
-                    new ReplicaSupervisor(control, group.number(), loop, service, replica, rounds, mayElect, this::onStatus));
+            supervisor.complete(new ReplicaSupervisor(
+                    control, group.number(), loop, service, replica, rounds, mayElect, this::onStatus));
         });
     }
 

@@ -81,8 +81,14 @@ public final class LocalReplicas {
      */
     public void reconcile(boolean isDiskChecked) {
         Directory directory = control.copy().saved();
+        boolean isNews = isDiskChecked && !mayElect;
         mayElect = isDiskChecked;
-        if (directory == null || stopping || (!isDiskChecked && directory.layout().replicas() == 1)) {
+        if (isNews) {
+            running.values().forEach(replica -> replica.tell(ReplicaSupervisor::passOnFloor));
+        }
+        if (directory == null
+                || stopping
+                || (!isDiskChecked && directory.layout().replicas() == 1)) {
             return;
         }
         if (atStart == null) {

@@ -201,7 +201,7 @@ final class ReplicaSupervisor {
     }
 
     /** The server's own copy of the directory may be as old as the replica's files, so the first word is a fresh one. */
-    private void passOnFloor() {
+    void passOnFloor() {
         Directory directory = control.copy().latest();
         if (!hasReadDirectory) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {

@@ -234,7 +234,13 @@ class LostHistoryTest {
         for (int i = 0; i < copies.size(); i++) {
             cluster.stores().get(i).swapDisk(copies.get(i));
         }
+        // Other servers would notice the old disks and stop the groups, so they are heard only after the elections.
+        List<String> stores =
+                cluster.stores().stream().map(SimulatedServer::host).toList();
+        Runnable reconnect = cluster.network().partition(stores::contains, host -> !stores.contains(host));
         cluster.stores().forEach(SimulatedServer::start);
+        passSeconds(3);
+        reconnect.run();
         passSeconds(5);
     }
 
