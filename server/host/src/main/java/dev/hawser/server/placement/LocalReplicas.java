@@ -115,9 +115,17 @@ public final class LocalReplicas {
         } else if (announcing.contains(number) || group.unstarted().contains(control.self())) {
             announceFirstStart(number);
         } else if (unstartedOnDisk.remove(number) || holder) {
-            var started = new LocalReplica(control, host, services, meters, group, loopFor(group), () -> mayElect);
+            boolean isFirstRun = firstStarts.remove(number);
+            var started = new LocalReplica(
+                    control,
+                    host,
+                    services,
+                    meters,
+                    isFirstRun ? group.forFirstRun() : group,
+                    loopFor(group),
+                    () -> mayElect);
             running.put(number, started);
-            if (firstStarts.remove(number)) {
+            if (isFirstRun && !group.led()) {
                 started.tell(ReplicaSupervisor::noteFirstRun);
             }
         } else if (group.leaving().contains(control.self())) {

@@ -313,6 +313,7 @@ final class RaftReplica implements Replica {
     public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {
         force.learn(wanted, holders);
         if (participant != null
+                && !context.knowsFloor()
                 && context.isRejoining()
                 && !context.log.isIncomplete()
                 && context.log.state().term() == 0

@@ -1,0 +1,13 @@
+# A founder that comes late to its group counts as a lost disk
+
+Reports: found while checking the fixes for K6 and R3. Harm: hang. State: fixed.
+
+**How it showed.** A majority of its founders had started an added group. The last founder came later, and before it had caught up, one other server lost its disk. The group stayed stopped, as if most of its disks were lost.
+
+**Cause.** An empty replica of a group that has had a leader counts as incomplete. That was exact while a group started only with all its founders.
+
+**Fix.** The directory keeps a founder as unstarted after the group has settled. A run that it confirms to be the first has lost nothing, so it is not incomplete. It rejoins like any other, and does not vote as a founder once the group has had a leader.
+
+**Cost.** None. If the directory's answer is lost, or the server restarts in the moment between that answer and its first write, the founder still counts as incomplete until it has caught up.
+
+**Test.** `LateFounderTest`, which failed before the fix.
