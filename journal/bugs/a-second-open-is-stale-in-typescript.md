@@ -11,3 +11,5 @@ Reports: T11. Harm: wrong answer. State: fixed.
 **Cost.** A second open takes a round of the leaders, and fails while the cluster is out of reach.
 
 **Test.** `stale-copies.test.ts`, "a second open waits for what was confirmed before it", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read it, and found no fault. Java lacked the rule: see [that bug](a-second-open-is-stale-in-java.md).

@@ -11,3 +11,5 @@ Reports: S9. Harm: wrong answer. State: fixed.
 **Cost.** Such an open waits for the next probe, which is up to a quarter of a second.
 
 **Test.** `OpenAfterATimeoutTest`, the first reproduction, which failed before the fix.
+
+**Review.** A second person read it, and widened the rule to [shares that are open already](a-second-open-is-stale-in-java.md).

@@ -10,6 +10,7 @@ import {
   OutcomeUnknownError,
   RefusedError,
 } from './errors.js';
+import { requireWellFormed } from './kernel/keys.js';
 import type { Outcome, Resolution } from './outcomes.js';
 import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
@@ -23,6 +24,7 @@ import { LiveQuery, type QueryResult } from './watch/live-query.js';
 import { parseId, type TransactionId } from './wire/id.js';
 
 const DEFAULT_DEADLINE_MS = 10_000;
+const MAX_LABEL_LENGTH = 64;
 
 export interface ConnectOptions {
   /** Needed if the cluster has access control. */
@@ -198,7 +200,10 @@ export class Hawser {
   /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws, or a `ShareDeletedError`. */
   tryTransact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<Outcome<T>> {
     requireOutsideBody();
-    const { longRunning } = options;
+    const { label = '', longRunning } = options;
+    if (label.length > MAX_LABEL_LENGTH)
+      throw new RangeError(`A label has at most ${MAX_LABEL_LENGTH} characters. Shorten '${label}'.`);
+    requireWellFormed(label);
     if (longRunning && !(longRunning.bodyMs > 0)) throw new RangeError('longRunning.bodyMs must be positive.');
     const deadlineMs = options.deadlineMs ?? this.#deadlineMs + (longRunning?.bodyMs ?? 0);
     return this.#engine.calls.run(body, { ...options, deadlineMs });

@@ -177,10 +177,18 @@ test('half a surrogate pair is refused in values and in names, and harms nothing
   for (const request of [hawser.create, hawser.delete, hawser.locate, hawser.list] as ((name: string) => unknown)[])
     await expect(request.call(hawser, half)).rejects.toThrow(complaint);
 
-  // A label is cut to its limit, and is sent when a turn is asked for.
   const whole = (tx: Transaction) => share.map('notes').put(tx, 'a', 'ship 🚢');
-  await hawser.transact(whole, { label: `a${'🚢'.repeat(40)}`, longRunning: { bodyMs: 1, outline: whole } });
+  expect(() => hawser.transact(whole, { label: half })).toThrow(complaint);
+
+  // A label is sent when a turn is asked for.
+  await hawser.transact(whole, { label: '🚢'.repeat(32), longRunning: { bodyMs: 1, outline: whole } });
   expect(share.map('notes').get(hawser.snapshot(), 'a')).toBe('ship 🚢');
+});
+
+test('a label that is longer than in Java is refused, and not cut', async () => {
+  const hawser = await cluster.connect();
+
+  expect(() => hawser.transact(() => {}, { label: 'x'.repeat(65) })).toThrow('at most 64 characters');
 });
 
 test('a transaction with more items than a gateway takes is refused, and not sent', async () => {

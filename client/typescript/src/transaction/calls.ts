@@ -20,10 +20,9 @@ import { RecentOutages } from './recent-outages.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
-const MAX_LABEL_LENGTH = 60;
 
 export interface TransactionOptions {
-  /** Names the transaction in the cluster's list of hot objects. */
+  /** Names the transaction in the cluster's list of hot objects. It has at most 64 characters. */
   readonly label?: string;
   /** How long it may run again, wait and reconnect. The default is the connection's. */
   readonly deadlineMs?: number;
@@ -88,8 +87,7 @@ export class Calls {
       this,
       options.id,
       body,
-      // The cut may go through a surrogate pair.
-      (options.label ?? '').slice(0, MAX_LABEL_LENGTH).replace(/\p{Surrogate}/gu, ''),
+      options.label ?? '',
       options.deadlineMs,
       options.onDurable,
       options.longRunning,

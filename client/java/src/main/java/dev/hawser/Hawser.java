@@ -42,7 +42,8 @@ public interface Hawser extends AutoCloseable {
 
     /**
      * Opens a share, blocking until its copy is in this process's view. Each call gives a handle of its own, and
-     * the share stays open until all of them have been closed.
+     * the share stays open until all of them have been closed. The copy has every commit that was confirmed before the
+     * call. That takes an answer from the cluster, also for a share that is open already.
      *
      * @throws NoSuchShareException if it was never created, or has been deleted
      */

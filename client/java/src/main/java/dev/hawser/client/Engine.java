@@ -68,7 +68,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
-        openings = new Openings(loop, requests, views, intake::tellMainSession);
+        openings = new Openings(loop, requests, views, intake::tellMainSession, connection::probeEarly);
         outages =
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests);

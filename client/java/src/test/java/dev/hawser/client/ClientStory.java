@@ -83,6 +83,12 @@ abstract class ClientStory {
         return future.join();
     }
 
+    /** Tells a call that opens a share once more that the view is current. */
+    final void confirmView() {
+        loop.passMillis(1);
+        gateway.send(new ToProcess.FrameEnd(client.snapshot().time(), gateway.lastProbe));
+    }
+
     /** Breaks the link, and returns how the client greets the next gateway. */
     final ToGateway.Hello reconnect() {
         gateway.breakLink();

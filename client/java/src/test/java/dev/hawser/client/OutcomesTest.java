@@ -401,6 +401,7 @@ class OutcomesTest extends ClientStory {
             for (ToGateway.Open open : gateway.takeAll(ToGateway.Open.class)) {
                 gateway.send(new ToProcess.Opened(open.request(), List.of(3)), end(100 + tx.attempt()));
             }
+            confirmView();
             try (Share gate = done(opening).get(0)) {
                 if (tx.attempt() < 10) {
                     write(tx, gate.name(), "a", "x");

@@ -97,7 +97,9 @@ class ViewsTest extends ClientStory {
 
     @Test
     void aShareStaysOpenUntilEveryHandleHasBeenClosed() {
-        Share second = done(client.openAsync(List.of("yard"))).get(0);
+        var opening = client.openAsync(List.of("yard"));
+        confirmView();
+        Share second = done(opening).get(0);
 
         second.close();
         second.close();
@@ -112,7 +114,7 @@ class ViewsTest extends ClientStory {
     @Test
     void aCancelledOpeningKeepsNoShareOpen() {
         client.openAsync(List.of("yard")).cancel(false);
-        loop.settle();
+        confirmView();
 
         yard.close();
 
@@ -141,6 +143,7 @@ class ViewsTest extends ClientStory {
         assertThat(reopening).isNotDone();
         gateway.send(new ToProcess.Opened(open.request(), List.of(YARD)));
         gateway.send(section(YARD, Section.Kind.FRESH_COPY, put("slot", "new")), end(102));
+        confirmView();
 
         assertThat(done(reopening)).extracting(Share::name).containsExactly("yard", "berth");
         yard.close();

@@ -292,6 +292,13 @@ public final class Connection {
         }
     }
 
+    /** Sends a probe ahead of the next tick, for a caller that waits for a fresh view, unless one is still unanswered. */
+    public void probeEarly() {
+        if (isUp() && probes.isAnyAnsweredAfter(probes.latest() - 1)) {
+            probe();
+        }
+    }
+
     private void probe() {
         if (session != null) {
             session.giveReceipt();

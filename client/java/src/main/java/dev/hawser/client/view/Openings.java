@@ -40,17 +40,19 @@ public final class Openings {
     private final Requests requests;
     private final Views views;
     private final Runnable beforeAsking;
+    private final Runnable probeEarly;
     private final Set<Opening> waiting = new LinkedHashSet<>();
     private final Map<String, Requests.Request> askedFor = new HashMap<>();
     private boolean downloading;
     private long downloadBeganMicros;
     private long pastDownloadsMicros;
 
-    public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking) {
+    public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking, Runnable probeEarly) {
         this.loop = loop;
         this.requests = requests;
         this.views = views;
         this.beforeAsking = beforeAsking;
+        this.probeEarly = probeEarly;
     }
 
     /** Tells whether the gateway has been asked for shares, and has not answered. */
@@ -61,6 +63,10 @@ public final class Openings {
     public void open(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
         var opening = new Opening(names, create, timeoutMicros, result);
         waiting.add(opening);
+        if (opening.awaitsFreshView) {
+            // Only a probe that the clock puts after the call will do.
+            loop.schedule(1, probeEarly);
+        }
         advance(opening);
     }
 
@@ -87,7 +93,14 @@ public final class Openings {
 
     /** Takes a new view, of which only the time and age may be new. */
     public void onView(boolean changed) {
-        if (changed || waiting.stream().anyMatch(opening -> opening.awaitsFreshView)) {
+        if (waiting.stream().anyMatch(Opening::isViewFreshAtLast)) {
+            // The notice of a deletion comes just behind its frame.
+            loop.execute(() -> {
+                waiting.forEach(opening -> opening.awaitsFreshView &= !opening.isViewFreshAtLast());
+                advance();
+            });
+        }
+        if (changed) {
             advance();
         }
     }
@@ -127,8 +140,7 @@ public final class Openings {
     }
 
     private void advance(Opening opening) {
-        boolean isTooOld = opening.awaitsFreshView && !views.latest().isFreshAfter(opening.began);
-        List<Share> shares = isTooOld ? null : views.handOut(opening.names);
+        List<Share> shares = opening.awaitsFreshView ? null : views.handOut(opening.names);
         if (shares != null) {
             opening.distinct.forEach(name -> Objects.requireNonNull(views.named(name)).handedOut = true);
             opening.end();
@@ -188,12 +200,6 @@ public final class Openings {
             }
         }
         advance();
-    }
-
-    /** Tells whether the share's copy comes, or has come, in answer to a request that has served no caller yet. */
-    private boolean isUnderWay(String name) {
-        LiveShare share = views.named(name);
-        return share == null ? askedFor.containsKey(name) : !share.handedOut || share.unavailable;
     }
 
     private boolean isOpen(LiveShare share) {
@@ -267,7 +273,7 @@ public final class Openings {
         final CompletableFuture<List<Share>> result;
         final Moment began = Moment.now(loop);
 
-        /** The answer to an earlier request may lack a commit that was confirmed before this call. */
+        /** A copy that is here already, or the answer to an earlier request, may lack a commit that was confirmed before this call. */
         boolean awaitsFreshView;
 
         private final long timeoutMicros;
@@ -278,10 +284,15 @@ public final class Openings {
             this.names = names;
             this.distinct = new LinkedHashSet<>(names);
             this.create = create;
-            awaitsFreshView = distinct.stream().anyMatch(Openings.this::isUnderWay);
+            awaitsFreshView =
+                    distinct.stream().anyMatch(name -> views.named(name) != null || askedFor.containsKey(name));
             this.result = result;
             this.timeoutMicros = timeoutMicros;
             deadline = loop.schedule(timeoutMicros, this::expire);
+        }
+
+        boolean isViewFreshAtLast() {
+            return awaitsFreshView && views.latest().isFreshAfter(began);
         }
 
         void end() {
