@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final int MAX_DOUBLINGS = 3;
+    private static final int TIMEOUTS_BEFORE_REPORT = 10;
 
     private final Context context;
     private final Raft raft;
@@ -33,6 +34,7 @@ final class Election {
     private int lostInARow;
     private int votesBeingSynced;
     private boolean hasReportedLoss;
+    private boolean hasReportedWait;
 
     Election(Context context, Raft raft) {
         this.context = context;
@@ -95,6 +97,7 @@ final class Election {
     }
 
     void tick() {
+        reportWaitForDirectory();
         if (raft.isLeader() || votesBeingSynced > 0 || context.listenedMicros() < deadlineMicros || !mayStand()) {
             return;
         }
@@ -272,6 +275,21 @@ final class Election {
                             + " replicas are damaged' in docs/operations.md.",
                     context.group,
                     round.tooManyIncomplete());
+        }
+    }
+
+    /** Damage that has struck most replicas has usually stopped the directory too. Then no round is held that would show it. */
+    private void reportWaitForDirectory() {
+        if (!hasReportedWait
+                && !context.knowsFloor()
+                && context.log.isIncomplete()
+                && context.listenedMicros() > deadlineMicros + TIMEOUTS_BEFORE_REPORT * timeoutMicros()) {
+            hasReportedWait = true;
+            LOG.error(
+                    "Group {} stays stopped, as far as this server can tell: it hears no leader of that group or of the"
+                            + " directory. This replica may lack data, and if most do, confirmed commits may be lost."
+                            + " Start every server that is down, and see 'hawser status'.",
+                    context.group);
         }
     }
 
