@@ -16,3 +16,7 @@ A second founder that restarts before the first election makes the group wait fo
 
 **Test.** `NewGroupTest`. Its first three stories are the first reproductions, made to demand that the order is accepted, and failed before the fix. The fourth holds that a founder with a new disk does not count.
 `AilingDiskTest.groupsAreNotAddedWhileAStoresDiskHasFailed` is H7.
+
+**Review.** A second person found that the fix could lose confirmed commits. A founder voted in the election that needs all three, beside the stand-in of a frozen founder, and got no entries. After its 2 s it counted as a first run, and started the group again with the frozen run.
+A replica that has seen a term now never counts as a first run (`TwinTest.aFounderThatHasHelpedToElectALeaderDoesNotStartTheGroupAgainWithAReplacedRun`, which lost five commits). So a group also waits for a founder that dies during the first election.
+A directory that is forced may have lost the news that a founder has started, and would have agreed a second time. A force now ends all first starts (`OrdersTest.aForcedDirectoryCannotSayThatAFounderHasNeverStarted`, which failed).

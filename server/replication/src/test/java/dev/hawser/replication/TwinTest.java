@@ -98,6 +98,29 @@ class TwinTest {
         cluster.commit(1);
     }
 
+    @Test
+    void aFounderThatHasHelpedToElectALeaderDoesNotStartTheGroupAgainWithAReplacedRun() {
+        var added = new Cluster(1, 3, 3, 1, ReplicationSettings.tiny());
+        added.node(2).start();
+        added.runMillis(100);
+        Node twin = added.startStandIn(2, new MemoryDisk());
+        // Server 3 votes, but gets no entries, and so never learns of the stand-in.
+        added.network().drop(packet -> packet.to() == 3 && packet.message() instanceof Message.Append);
+        added.node(1).start();
+        added.node(3).start();
+        added.commit(5);
+
+        added.network().leadToTwin(Set.of(3));
+        added.network().drop(packet -> packet.touches(3) && packet.touches(1));
+        added.runMillis(2_000);
+        twin.replica().voteAsFounder();
+        added.node(3).replica().voteAsFounder();
+        added.runMillis(8_000);
+
+        assertThat(twin.ledger().isLeading()).isFalse();
+        assertThat(added.node(3).status().leader()).isZero();
+    }
+
     private Node replace(int server) {
         cluster.node(server).loop().pauseFor(FROZEN_MICROS);
         return cluster.startStandIn(server, new MemoryDisk());

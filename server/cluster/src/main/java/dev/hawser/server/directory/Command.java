@@ -290,7 +290,7 @@ public sealed interface Command extends Message {
         public DirectoryState applyTo(DirectoryState state) {
             GroupEntry entry = state.layout().group(group);
             Refusal.unless(entry.unstarted().contains(server), "server %d may have run group %d before", server, group);
-            return state.with(entry.startedBy(server));
+            return state.with(entry.startedBy(List.of(server)));
         }
 
         @Override

@@ -64,8 +64,10 @@ public record Directory(
     Directory beginningEra(long era, int forces, int idsToSkip) {
         boolean isForced = forces > history.forces();
         History next = history.nextIn(era, Math.max(forces, history.forces()));
-        return new Directory(
-                cluster, secret, placement, next, provenance, layout, isForced ? shares.skipping(idsToSkip) : shares);
+        return isForced
+                ? new Directory(
+                        cluster, secret, placement, next, provenance, layout.allStarted(), shares.skipping(idsToSkip))
+                : new Directory(cluster, secret, placement, next, provenance, layout, shares);
     }
 
     Directory with(Provenance next) {

@@ -100,8 +100,8 @@ public record GroupEntry(
                 unstarted.stream().filter(wanted::contains).toList());
     }
 
-    GroupEntry startedBy(int server) {
-        List<Integer> others = without(unstarted, List.of(server));
+    GroupEntry startedBy(List<Integer> servers) {
+        List<Integer> others = without(unstarted, servers);
         return new GroupEntry(
                 number, founders, bornAfter, floor, preferredLeader, move, wanted, holders, leaving, others);
     }

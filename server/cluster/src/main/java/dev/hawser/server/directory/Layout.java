@@ -137,6 +137,15 @@ public record Layout(int replicas, boolean balancing, List<ServerEntry> servers,
         return layout;
     }
 
+    /** Takes every founder to have started its replica, since a directory that was forced may have lost the news of that. */
+    Layout allStarted() {
+        return new Layout(
+                replicas,
+                balancing,
+                servers,
+                groups.stream().map(group -> group.startedBy(group.unstarted())).toList());
+    }
+
     Layout with(GroupEntry group) {
         List<GroupEntry> changed = new ArrayList<>(groups);
         changed.set(group.number(), group);

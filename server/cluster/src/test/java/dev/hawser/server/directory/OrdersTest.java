@@ -58,6 +58,17 @@ class OrdersTest {
         assertThat(apply(order)).isEqualTo(Orders.LAPSED);
     }
 
+    @Test
+    void aForcedDirectoryCannotSayThatAFounderHasNeverStarted() {
+        apply(new Command.GrowTo(4));
+        apply(new Command.BeginEra(1, 0, 0));
+        assertThat(apply(new Command.StartFirst(3, 1))).isNull();
+
+        apply(new Command.BeginEra(3, 1, 100));
+
+        assertThat(apply(new Command.StartFirst(4, 1))).isNotNull();
+    }
+
     private void fillTheMemory() {
         for (int i = 0; i <= Orders.REMEMBERED; i++) {
             apply(order(Orders.NO_SUBJECT, new Command.Fence(0)));

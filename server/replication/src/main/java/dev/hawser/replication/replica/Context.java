@@ -159,9 +159,12 @@ final class Context {
         return foundedAnew;
     }
 
-    /** A server's first run has forgotten nothing, unless another run has taken its place since. */
+    /**
+     * A server's first run has forgotten nothing, unless another run has taken its place since. But one that has a term may have voted as
+     * a rejoining replica. Its leader then does not wait for it to learn which runs are replaced: see {@link Electors}.
+     */
     void countAsFounder() {
-        if (isRejoining() && !startedOver && !log.isIncomplete()) {
+        if (isRejoining() && !startedOver && !log.isIncomplete() && log.state().term() == 0) {
             admittedIndex = Admissions.FOUNDER;
         }
     }
