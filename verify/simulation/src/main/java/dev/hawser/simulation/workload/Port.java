@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -135,7 +136,9 @@ public final class Port {
         private final Map<String, Share> calls = new TreeMap<>();
 
         private final Set<String> creating = new TreeSet<>();
-        private final Map<String, Integer> unansweredDeletions = new TreeMap<>();
+
+        /** For each deletion that had no answer, the generation that this process had then. The call meant that one, or a later one. */
+        private final Map<String, PriorityQueue<Long>> unansweredDeletions = new TreeMap<>();
 
         /** The shares of whose deletion the watcher must be told. */
         private final Set<String> watched = new TreeSet<>();
@@ -203,14 +206,17 @@ public final class Port {
             callsUnderWay++;
             client.when(client.hawser().deleteAsync(call.name()), (found, failure) -> {
                 callsUnderWay--;
+                PriorityQueue<Long> unanswered =
+                        unansweredDeletions.computeIfAbsent(call.name(), name -> new PriorityQueue<>());
                 if (failure instanceof UnavailableException) {
-                    unansweredDeletions.merge(call.name(), 1, Integer::sum);
+                    unanswered.add(generationOf(call));
                 } else if (found == null) {
                     // Each deletion without an answer may make one later call spare a new share of the name.
+                    // That call says that the old share is gone, and is held to it.
                     Violation.require(
-                            String.valueOf(failure).contains("new share")
-                                    && unansweredDeletions.merge(call.name(), -1, Integer::sum) >= 0,
+                            String.valueOf(failure).contains("new share") && !unanswered.isEmpty(),
                             () -> client + " failed: " + failure);
+                    deletedThrough.merge(call.name(), unanswered.remove(), Math::max);
                 } else {
                     deletedThrough.merge(call.name(), generationOf(call), Math::max);
                 }
