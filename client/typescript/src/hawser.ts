@@ -50,6 +50,8 @@ export class Hawser {
   readonly #deadlineMs: number;
   /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
   readonly #unfinishedDeletions = new Map<string, number>();
+  /** The names of those that no later order has made lapse, so that they may still begin. */
+  readonly #deletionsUnderWay = new Set<string>();
 
   private constructor(engine: Engine, deadlineMs: number) {
     this.#engine = engine;
@@ -124,12 +126,12 @@ export class Hawser {
     if (share === 0) {
       // An order to create the share may still be on its way, from a call that has given up.
       await requests.ask({ kind: 'delete', share, absentName: name }, this.#deadlineMs);
-      this.#unfinishedDeletions.delete(name);
+      this.#forgetDeletion(name);
       return false;
     }
     const meant = this.#unfinishedDeletions.get(name) ?? share;
-    this.#unfinishedDeletions.delete(name);
     if (meant !== share) {
+      this.#forgetDeletion(name);
       throw new HawserError(
         `The share '${name}' that an earlier call could not finish deleting is gone. The name now belongs to a new share, ` +
           'which has been left alone. To delete that one too, call again.',
@@ -138,13 +140,27 @@ export class Hawser {
     try {
       await requests.ask({ kind: 'delete', share }, this.#deadlineMs);
     } catch (failure) {
-      if (failure instanceof RefusedError && failure.reason === 'unavailable')
+      if (failure instanceof RefusedError && failure.reason === 'unavailable') {
         this.#unfinishedDeletions.set(name, share);
+        this.#deletionsUnderWay.add(name);
+      }
       throw failure;
     }
+    if (this.#unfinishedDeletions.get(name) === share) this.#forgetDeletion(name);
     // This process drops its own copy at once, or it would be given that if it created the name again.
     this.#engine.onMessage({ kind: 'deleted', shares: [share] });
     return true;
+  }
+
+  #forgetDeletion(name: string): void {
+    this.#unfinishedDeletions.delete(name);
+    this.#deletionsUnderWay.delete(name);
+  }
+
+  /** A deletion that got no answer may still be on its way, and must not begin once the name has been created again. */
+  async #callOffDeletion(name: string): Promise<void> {
+    await this.#engine.requests.ask({ kind: 'delete', share: 0, absentName: name }, this.#deadlineMs);
+    this.#deletionsUnderWay.delete(name);
   }
 
   /** Asks the cluster which group holds a share, and which server leads that. */
@@ -323,6 +339,8 @@ export class Hawser {
   }
 
   async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
+    const doomed = create ? [names].flat().filter((name) => this.#deletionsUnderWay.has(name)) : [];
+    if (doomed.length > 0) await Promise.all(doomed.map((name) => this.#callOffDeletion(name)));
     const shares = await this.#engine.openings.open([names].flat(), create, this.#deadlineMs);
     const handles = shares.map((share) => this.#handleOn(share));
     if (handles.every(({ isDeleted }) => !isDeleted)) return typeof names === 'string' ? handles[0]! : handles;

@@ -59,3 +59,30 @@ test('a repeated deletion leaves a new share of that name alone', async () => {
   expect(hasSent(gateway, { kind: 'delete', request: 5, share: 9 })).toBe(false);
   expect(await repeat).toContain('new share');
 });
+
+test('a confirmed order is not said to be denied, since another gateway may carry it out', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const draining = hawser.admin('drain', { server: 3 }).catch((error: unknown) => error);
+  await gateway.ticket(2, TICKET);
+  gateway.breakLink();
+  await gateway.welcome();
+
+  await gateway.forbidRequest(2);
+
+  expect(await draining).toMatchObject({ reason: 'unavailable' });
+});
+
+test('a creation first calls off a deletion of that name that got no answer', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const deletion = hawser.delete('call');
+  await gateway.located(2, 8);
+  await outwait(gateway, deletion);
+
+  hawser.create('call').catch(() => {});
+  await gateway.pulse();
+  expect(hasSent(gateway, { kind: 'delete', request: 4, share: 0, absentName: 'call' })).toBe(true);
+  expect(hasSent(gateway, { ...CREATE, request: 5 })).toBe(false);
+
+  await gateway.done(4);
+  expect(hasSent(gateway, { ...CREATE, request: 5 })).toBe(true);
+});

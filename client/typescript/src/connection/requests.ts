@@ -1,4 +1,5 @@
 import { errorFor, RefusedError } from '../errors.js';
+import { refused } from '../outcomes.js';
 import { encode, type Question } from '../wire/to-gateway.js';
 import type { Incoming, Problem } from '../wire/to-process.js';
 import type { Connection } from './connection.js';
@@ -110,7 +111,9 @@ export class Requests {
   #end(number: number, reply: Reply | Error): void {
     const request = this.#byNumber.get(number);
     if (request?.ticket && reply instanceof RefusedError && reply.reason !== 'invalid') {
-      reply.message += ' (The order may have been carried out, or may still be.)';
+      // Each gateway judges rights alone, and another may have accepted a copy of the order. So that is no denial.
+      const message = `${reply.message} (The order may have been carried out, or may still be.)`;
+      reply = new RefusedError(refused(reply.reason === 'denied' ? 'unavailable' : reply.reason, message));
     }
     this.#byNumber.delete(number);
     request?.onEnd(reply);

@@ -133,6 +133,14 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(3).varint(request).byte(8).string('Not now.'));
   }
 
+  forbidRequest(request: number): Promise<void> {
+    return this.#say(new Writer().byte(3).varint(request).byte(4).string('Not you.'));
+  }
+
+  done(request: number): Promise<void> {
+    return this.#say(new Writer().byte(32).varint(request));
+  }
+
   deleted(share: number): Promise<void> {
     return this.#say(new Writer().byte(33).varint(1).varint(share));
   }

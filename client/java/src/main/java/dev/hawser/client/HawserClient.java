@@ -25,7 +25,6 @@ import dev.hawser.kernel.wire.Problem;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -110,7 +109,7 @@ public final class HawserClient implements Hawser {
         requireMayBlock();
         CompletableFuture<List<Share>> opening = engine.questions.open(names, create);
         try {
-            return await(() -> opening);
+            return awaitOrder(() -> opening);
         } catch (UnavailableException perhapsInterrupted) {
             closeOnArrival(opening);
             throw perhapsInterrupted;
@@ -119,7 +118,7 @@ public final class HawserClient implements Hawser {
 
     private CompletableFuture<List<Share>> startOpening(List<String> names, boolean create) {
         CompletableFuture<List<Share>> opening = engine.questions.open(names, create);
-        CompletableFuture<List<Share>> result = offLoop(opening);
+        CompletableFuture<List<Share>> result = orderOffLoop(opening);
         result.whenComplete((shares, cancelledOrFailed) -> {
             if (cancelledOrFailed != null) {
                 closeOnArrival(opening);
@@ -128,7 +127,7 @@ public final class HawserClient implements Hawser {
         return result;
     }
 
-    /** Nobody else could close the shares of a caller who has stopped waiting. */
+    /** Nobody else could close the shares of a caller who has stopped waiting just as they came. */
     private static void closeOnArrival(CompletableFuture<List<Share>> abandoned) {
         abandoned.thenAccept(shares -> shares.forEach(Share::close));
     }
@@ -145,12 +144,12 @@ public final class HawserClient implements Hawser {
 
     @Override
     public boolean delete(String name) {
-        return await(() -> engine.questions.delete(name));
+        return awaitOrder(() -> engine.questions.delete(name));
     }
 
     @Override
     public CompletableFuture<Boolean> deleteAsync(String name) {
-        return offLoop(engine.questions.delete(name));
+        return orderOffLoop(engine.questions.delete(name));
     }
 
     @Override
@@ -277,12 +276,12 @@ public final class HawserClient implements Hawser {
 
     @Override
     public String admin(String command, String argumentsJson) {
-        return await(() -> engine.questions.admin(command, argumentsJson));
+        return awaitOrder(() -> engine.questions.admin(command, argumentsJson));
     }
 
     /** Does what {@link #admin} does, without blocking. */
     public CompletableFuture<String> adminAsync(String command, String argumentsJson) {
-        return offLoop(engine.questions.admin(command, argumentsJson));
+        return orderOffLoop(engine.questions.admin(command, argumentsJson));
     }
 
     @Override
@@ -294,18 +293,33 @@ public final class HawserClient implements Hawser {
 
     /** Keeps the stages that an application adds to a future off the loop. */
     private <T> CompletableFuture<T> offLoop(CompletableFuture<T> onLoop) {
-        var result = new CompletableFuture<T>();
+        return offLoop(onLoop, new CompletableFuture<>());
+    }
+
+    private <T> CompletableFuture<T> offLoop(CompletableFuture<T> onLoop, CompletableFuture<T> result) {
         onLoop.whenComplete((value, failure) -> engine.completions.execute(() -> {
             if (failure == null) {
                 result.complete(value);
-            } else {
-                result.completeExceptionally(
-                        failure instanceof CompletionException wrapper && wrapper.getCause() != null
-                                ? wrapper.getCause()
-                                : failure);
+            } else if (!onLoop.isCancelled()) {
+                result.completeExceptionally(Questions.unwrapped(failure));
             }
         }));
         return result;
+    }
+
+    private <T> CompletableFuture<T> orderOffLoop(CompletableFuture<T> onLoop) {
+        return offLoop(onLoop, new OrderFuture<>(onLoop));
+    }
+
+    /** Waits for an order, which must learn that its caller has been interrupted. */
+    private <T> T awaitOrder(Supplier<CompletableFuture<T>> give) {
+        requireMayBlock();
+        CompletableFuture<T> order = give.get();
+        try {
+            return await(() -> order);
+        } finally {
+            order.cancel(false);
+        }
     }
 
     private <T> T await(Supplier<CompletableFuture<T>> question) {

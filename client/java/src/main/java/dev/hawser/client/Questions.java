@@ -21,6 +21,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,6 +30,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -47,8 +50,15 @@ final class Questions {
     private final Views views;
     private final Set<CompletableFuture<?>> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
 
-    /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
-    private final Map<String, Integer> unfinishedDeletions = Collections.synchronizedMap(new LinkedHashMap<>());
+    /** By name, the deletions that ended without an answer. A repeat of such a call must not delete another share. */
+    private final Map<String, Unfinished> unfinishedDeletions = Collections.synchronizedMap(new LinkedHashMap<>());
+
+    /**
+     * A deletion whose caller got no answer.
+     *
+     * @param mayBegin whether no later order has made it lapse
+     */
+    private record Unfinished(int share, boolean mayBegin) {}
 
     Questions(
             ClientSettings settings,
@@ -69,7 +79,38 @@ final class Questions {
 
     CompletableFuture<List<Share>> open(List<String> names, boolean create) {
         List<String> copied = List.copyOf(names);
-        return ifSendable(copied, () -> onLoop(result -> openings.open(copied, create, timeoutMicros, result)));
+        return ifSendable(
+                copied,
+                () -> onLoop(result -> {
+                    Runnable open = () -> openings.open(copied, create, timeoutMicros, result);
+                    List<CompletableFuture<?>> first = create ? callOffDeletions(copied, result) : List.of();
+                    if (first.isEmpty()) {
+                        open.run();
+                        return;
+                    }
+                    CompletableFuture.allOf(first.toArray(CompletableFuture<?>[]::new))
+                            .whenComplete((done, failure) -> {
+                                if (failure != null) {
+                                    result.completeExceptionally(unwrapped(failure));
+                                } else if (!inbox.post(open)) {
+                                    failAsClosed(result);
+                                }
+                            });
+                }));
+    }
+
+    /** A deletion that got no answer may still be on its way, and must not begin once the name has been created again. */
+    private List<CompletableFuture<?>> callOffDeletions(List<String> names, CompletableFuture<?> call) {
+        List<CompletableFuture<?>> orders = new ArrayList<>();
+        for (String name : names) {
+            Unfinished earlier = unfinishedDeletions.get(name);
+            if (earlier != null && earlier.mayBegin) {
+                orders.add(order(call, number -> new ToGateway.Delete(number, 0, name), ToProcess.Done.class)
+                        .thenRun(() ->
+                                unfinishedDeletions.replace(name, earlier, new Unfinished(earlier.share, false))));
+            }
+        }
+        return orders;
     }
 
     /** Fails here for names that would be changed on the wire, or for which a gateway would end every session that repeats them. */
@@ -107,27 +148,33 @@ final class Questions {
      * This process drops its own copy at once, or it would be given that if it created the name again.
      */
     CompletableFuture<Boolean> delete(String name) {
-        return find(name)
-                .thenCompose(found -> delete(name, found.share()))
+        return asCall(call -> find(name)
+                .thenCompose(found -> delete(name, found.share(), call))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
-                        ? deleteAbsent(name)
-                        : CompletableFuture.failedFuture(failure));
+                        ? deleteAbsent(name, call)
+                        : CompletableFuture.failedFuture(failure)));
     }
 
-    private CompletableFuture<Boolean> delete(String name, int share) {
-        Integer meant = unfinishedDeletions.remove(name);
-        if (meant != null && meant != share) {
+    private CompletableFuture<Boolean> delete(String name, int share, CompletableFuture<Boolean> call) {
+        if (call.isDone()) {
+            return call;
+        }
+        Unfinished earlier = unfinishedDeletions.get(name);
+        if (earlier != null && earlier.share != share) {
+            unfinishedDeletions.remove(name);
             throw new HawserException(
                     ("The share '%s' that an earlier call could not finish deleting is gone. The name now belongs"
                                     + " to a new share, which has been left alone. To delete that one too, call again.")
                             .formatted(name));
         }
-        return ask(number -> new ToGateway.Delete(number, share), ToProcess.Done.class)
-                .whenComplete((done, failure) -> {
-                    if (failure instanceof UnavailableException) {
-                        rememberUnfinished(name, share);
-                    }
-                })
+        call.whenComplete((deleted, failure) -> {
+            if (failure == null) {
+                unfinishedDeletions.computeIfPresent(name, (unused, other) -> other.share <= share ? null : other);
+            } else if (failure instanceof UnavailableException || call.isCancelled()) {
+                rememberUnfinished(name, share);
+            }
+        });
+        return order(call, number -> new ToGateway.Delete(number, share), ToProcess.Done.class)
                 .thenApply(done -> {
                     views.onDeleted(List.of(share));
                     return true;
@@ -135,19 +182,20 @@ final class Questions {
     }
 
     private void rememberUnfinished(String name, int share) {
-        unfinishedDeletions.put(name, share);
-        if (unfinishedDeletions.size() > MAX_UNANSWERED) {
-            unfinishedDeletions.remove(unfinishedDeletions.keySet().iterator().next());
+        synchronized (unfinishedDeletions) {
+            unfinishedDeletions.put(name, new Unfinished(share, true));
+            if (unfinishedDeletions.size() > MAX_UNANSWERED) {
+                unfinishedDeletions.remove(
+                        unfinishedDeletions.keySet().iterator().next());
+            }
         }
     }
 
     /** An order to create the share may still be on its way, from a call that has given up. */
-    private CompletableFuture<Boolean> deleteAbsent(String name) {
-        return ask(number -> new ToGateway.Delete(number, 0, name), ToProcess.Done.class)
-                .thenApply(done -> {
-                    unfinishedDeletions.remove(name);
-                    return false;
-                });
+    private CompletableFuture<Boolean> deleteAbsent(String name, CompletableFuture<Boolean> call) {
+        call.thenRun(() -> unfinishedDeletions.remove(name));
+        return order(call, number -> new ToGateway.Delete(number, 0, name), ToProcess.Done.class)
+                .thenApply(done -> false);
     }
 
     private CompletableFuture<ToProcess.Located> find(String name) {
@@ -158,14 +206,16 @@ final class Questions {
                         ToProcess.Located.class,
                         problem -> problem.code() == Problem.Code.NO_SUCH_SHARE
                                 ? new NoSuchShareException(name)
-                                : Problems.toException(problem)));
+                                : Problems.toException(problem),
+                        () -> true));
     }
 
     CompletableFuture<String> admin(String command, String arguments) {
         Objects.requireNonNull(command);
         Objects.requireNonNull(arguments);
-        return ask(number -> new ToGateway.Admin(number, command, arguments), ToProcess.AdminReply.class)
-                .thenApply(ToProcess.AdminReply::result);
+        return asCall(call -> order(
+                        call, number -> new ToGateway.Admin(number, command, arguments), ToProcess.AdminReply.class)
+                .thenApply(ToProcess.AdminReply::result));
     }
 
     CompletableFuture<Resolution> resolve(TransactionId id) {
@@ -198,18 +248,47 @@ final class Questions {
         };
     }
 
+    /** Runs the steps of a call that gives orders. A caller who stops waiting cancels the result, which the steps are given to look at. */
+    private static <T> CompletableFuture<T> asCall(Function<CompletableFuture<T>, CompletableFuture<T>> steps) {
+        var call = new CompletableFuture<T>();
+        steps.apply(call).whenComplete((value, failure) -> {
+            if (failure == null) {
+                call.complete(value);
+            } else {
+                call.completeExceptionally(unwrapped(failure));
+            }
+        });
+        return call;
+    }
+
+    static Throwable unwrapped(Throwable failure) {
+        return failure instanceof CompletionException wrapper && wrapper.getCause() != null
+                ? wrapper.getCause()
+                : failure;
+    }
+
+    /** Once the call has ended, its order takes no new ticket, with which it could follow a later one. */
+    private <R extends ToProcess> CompletableFuture<R> order(
+            CompletableFuture<?> call, IntFunction<ToGateway> message, Class<R> replyType) {
+        return ask(message, replyType, Problems::toException, () -> !call.isDone());
+    }
+
     private <R extends ToProcess> CompletableFuture<R> ask(IntFunction<ToGateway> message, Class<R> replyType) {
-        return ask(message, replyType, Problems::toException);
+        return ask(message, replyType, Problems::toException, () -> true);
     }
 
     private <R extends ToProcess> CompletableFuture<R> ask(
-            IntFunction<ToGateway> message, Class<R> replyType, Function<Problem, HawserException> toException) {
+            IntFunction<ToGateway> message,
+            Class<R> replyType,
+            Function<Problem, HawserException> toException,
+            BooleanSupplier isWanted) {
         return onLoop(result -> {
             Requests.Request request = requests.send(
-                    message,
-                    replyType,
-                    result::complete,
-                    problem -> result.completeExceptionally(toException.apply(problem)));
+                            message,
+                            replyType,
+                            result::complete,
+                            problem -> result.completeExceptionally(toException.apply(problem)))
+                    .retryOnlyWhile(isWanted);
             Timer deadline = loop.schedule(
                     timeoutMicros,
                     () -> result.completeExceptionally(

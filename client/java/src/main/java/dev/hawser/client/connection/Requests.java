@@ -87,10 +87,7 @@ public final class Requests {
             request.retryLater(failed.problem());
         } else {
             request.cancel();
-            Problem problem = failed.problem();
-            // Each gateway judges rights alone, and another may have accepted a copy of the order.
-            boolean isOpen = isPassing(problem) || problem.code() == Problem.Code.FORBIDDEN;
-            request.onFailure.accept(isOpen ? new Problem(problem.code(), request.withDoubt(problem.text())) : problem);
+            request.onFailure.accept(request.asItsCallerIsTold(failed.problem()));
         }
     }
 
@@ -149,6 +146,14 @@ public final class Requests {
             }
             return withDoubt(
                     lastProblem == null ? "The cluster has not answered; check its status." : lastProblem.text());
+        }
+
+        /** Each gateway judges rights alone, and another may have accepted a copy of a confirmed order. So that is no refusal. */
+        private Problem asItsCallerIsTold(Problem problem) {
+            if (ticket != null && problem.code() == Problem.Code.FORBIDDEN) {
+                return new Problem(Problem.Code.UNAVAILABLE, withDoubt(problem.text()));
+            }
+            return isPassing(problem) ? new Problem(problem.code(), withDoubt(problem.text())) : problem;
         }
 
         private String withDoubt(String text) {

@@ -144,7 +144,10 @@ public final class Openings {
         if (shares != null) {
             opening.distinct.forEach(name -> Objects.requireNonNull(views.named(name)).handedOut = true);
             opening.end();
-            opening.result.complete(shares);
+            if (!opening.result.complete(shares)) {
+                // The caller has stopped waiting, and nobody else could close them.
+                shares.forEach(Share::close);
+            }
             return;
         }
         List<String> lacking = opening.distinct.stream()
@@ -154,7 +157,7 @@ public final class Openings {
             // A request that outlived its call would keep shortcuts from moving the view for as long as the group is
             // down.
             ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking, opening.create)))
-                    .retryOnlyWhile(() -> waiting.contains(opening));
+                    .retryOnlyWhile(() -> waiting.contains(opening) && !opening.result.isDone());
         }
     }
 

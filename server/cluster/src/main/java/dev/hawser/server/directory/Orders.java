@@ -107,7 +107,8 @@ public record Orders(long forgottenThrough, long deletionsForgottenThrough, List
 
     private static Set<String> rivalsOf(Command.Ordered order) {
         Set<String> rivals = new HashSet<>();
-        if (!order.subject().equals(NO_SUBJECT)) {
+        // An order that changes nothing only makes others lapse, and many of those must not hold each other up.
+        if (!order.subject().equals(NO_SUBJECT) && !(order.command() instanceof Command.Fence)) {
             rivals.add(order.subject());
         }
         if (order.subject().equals(PLANNER)) {

@@ -1,0 +1,83 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.Order;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Tickets lapse, and honest orders must get through all the same. */
+class CrowdedOrdersTest {
+    private final Scenario story = new Scenario(3, 3, 2);
+
+    @Test
+    void manyProcessesCreateTheSameShareAtOnce() {
+        List<SimulatedClient> clients = connect(200);
+
+        allSucceed(200, i -> clients.get(i).hawser().createAsync(List.of("call/1")));
+    }
+
+    @Test
+    void manySharesAreCreatedAndDeletedAtOnce() {
+        List<SimulatedClient> clients = connect(20);
+
+        allSucceed(500, i -> clients.get(i % 20).hawser().createAsync(List.of("call/" + i)));
+        allSucceed(500, i -> clients.get(i % 20).hawser().deleteAsync("call/" + i));
+    }
+
+    @Test
+    void manyProcessesDeleteTheSameShareAtOnce() {
+        List<SimulatedClient> clients = connect(200);
+
+        allSucceed(200, i -> clients.get(i).hawser().deleteAsync("share1"));
+    }
+
+    @Test
+    void aDistantOperatorMovesManySharesAtOnce() {
+        var operator = new Operator(story);
+        story.await(operator.client()
+                .hawser()
+                .createAsync(IntStream.range(0, 100).mapToObj(i -> "call/" + i).toList()));
+        story.cluster.links().lengthen(operator.client().name(), Micros.ofMillis(75));
+
+        allSucceed(10, i -> operator.send("move", Order.forMove("call/" + i, 1)));
+    }
+
+    @Test
+    void aVeryDistantProcessCreatesAndDeletes() {
+        SimulatedClient client = story.connect("share0");
+        story.cluster.links().lengthen(client.name(), Micros.ofMillis(500));
+
+        allSucceed(1, i -> client.hawser().createAsync(List.of("call/1")));
+        allSucceed(1, i -> client.hawser().deleteAsync("call/1"));
+    }
+
+    @Test
+    void distantProcessesDeleteAShareThatIsGone() {
+        List<SimulatedClient> clients = connect(100);
+        clients.forEach(client -> story.cluster.links().lengthen(client.name(), Micros.ofMillis(75)));
+
+        allSucceed(100, i -> clients.get(i).hawser().deleteAsync("call/1"));
+    }
+
+    private List<SimulatedClient> connect(int count) {
+        return IntStream.range(0, count).mapToObj(i -> story.connect("share0")).toList();
+    }
+
+    private void allSucceed(int count, IntFunction<CompletableFuture<?>> call) {
+        List<CompletableFuture<?>> calls =
+                IntStream.range(0, count).mapToObj(call).toList();
+        story.cluster.await(
+                () -> calls.stream().allMatch(CompletableFuture::isDone), Micros.ofSeconds(60), () -> "the calls end");
+        assertThat(calls.stream()
+                        .filter(CompletableFuture::isCompletedExceptionally)
+                        .count())
+                .as("calls that failed")
+                .isZero();
+    }
+}
