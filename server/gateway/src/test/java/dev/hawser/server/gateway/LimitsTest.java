@@ -194,6 +194,25 @@ class LimitsTest {
     }
 
     @Test
+    void anIdentityThatMayWriteNothingLeavesFewFencesHoweverOftenItConnects() {
+        scene.identities.put(
+                "stranger", new Identity("stranger", 5, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
+        int refused = 0;
+        for (int session = 0; session < 1_000; session++) {
+            ScriptedProcess stranger = scene.processAs("stranger");
+            stranger.say(new ToGateway.Resolve(1, new TxId(5, 100 + session, 1)));
+            refused += stranger.take(ToProcess.Failed.class).size();
+            stranger.disconnect();
+        }
+        assertThat(refused).isGreaterThan(700);
+
+        scene.runMillis(10_000);
+        ScriptedProcess later = scene.processAs("stranger");
+        later.say(new ToGateway.Resolve(1, new TxId(5, 7, 1)));
+        assertThat(later.take(ToProcess.Failed.class)).isEmpty();
+    }
+
+    @Test
     void aSessionIsNotReadForAWhileAfterAHugePacket() {
         List<Span> reads = IntStream.range(0, 200_000)
                 .<Span>mapToObj(key -> Key.of(Integer.toString(1_000_000 + key)))

@@ -25,6 +25,10 @@ public record Identity(String name, int owner, long validForMicros, List<Grant> 
         return grants.stream().anyMatch(grant -> grant.allows(right, share));
     }
 
+    public boolean mayWriteSomewhere() {
+        return grants.stream().anyMatch(grant -> grant.right() != Right.READ);
+    }
+
     /** Tells whether it has the admin right on every share, which whatever concerns the whole cluster takes. */
     public boolean isAdmin() {
         return grants.contains(new Grant(Right.ADMIN, Grant.EVERY_SHARE));

@@ -4,10 +4,12 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.gateway.access.Identity;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how fast an identity may bring new origins to a lane. A group keeps an outcome in a few bytes, but an origin in
@@ -19,13 +21,15 @@ final class Origins {
     static final Problem TOO_MANY = new Problem(
             Problem.Code.OVERLOADED, "this identity brings ids of too many different origins; try again later");
 
-    private static final long GAP_MICROS = Micros.ofMillis(500);
+    private static final Problem TOO_MANY_FENCES = new Problem(
+            Problem.Code.OVERLOADED,
+            "this identity may write nothing, and has asked about too many ids; try again later");
+
     private static final int REMEMBERED_PER_SESSION = 256;
 
     private final Loop loop;
-
-    /** By owner, when its whole burst is available again. */
-    private final Map<Integer, Long> restedAtMicros = new HashMap<>();
+    private final Ration newOrigins = new Ration(BURST, Micros.ofMillis(500));
+    private final Ration fencesOfReaders = new Ration(256, Micros.ofSeconds(10));
 
     Origins(Loop loop) {
         this.loop = loop;
@@ -35,19 +39,47 @@ final class Origins {
         return new OfSession(owner);
     }
 
-    void tick() {
-        long nowMicros = loop.nowMicros();
-        restedAtMicros.values().removeIf(rested -> rested <= nowMicros);
+    /**
+     * Returns why the identity may not resolve or adopt one more id, or null. Every group remembers each for an hour, and an identity
+     * that may write nothing must not fill their heaps in that way. It can have unknown outcomes only from before it lost its rights.
+     */
+    @Nullable
+    Problem chargeFence(Identity identity) {
+        return identity.mayWriteSomewhere() || fencesOfReaders.tryTake(identity.owner()) ? null : TOO_MANY_FENCES;
     }
 
-    private boolean tryTake(int owner) {
-        long nowMicros = loop.nowMicros();
-        long rested = Math.max(nowMicros, restedAtMicros.getOrDefault(owner, nowMicros)) + GAP_MICROS;
-        if (rested - nowMicros > BURST * GAP_MICROS) {
-            return false;
+    void tick() {
+        newOrigins.tick();
+        fencesOfReaders.tick();
+    }
+
+    /** Allows each owner a burst, and then one in each gap. */
+    private final class Ration {
+        private final int burst;
+        private final long gapMicros;
+
+        /** By owner, when its whole burst is available again. */
+        private final Map<Integer, Long> restedAtMicros = new HashMap<>();
+
+        Ration(int burst, long gapMicros) {
+            this.burst = burst;
+            this.gapMicros = gapMicros;
         }
-        restedAtMicros.put(owner, rested);
-        return true;
+
+        void tick() {
+            long nowMicros = loop.nowMicros();
+            restedAtMicros.values().removeIf(rested -> rested <= nowMicros);
+        }
+
+        boolean tryTake(int owner) {
+            long nowMicros = loop.nowMicros();
+            long rested = Math.max(nowMicros, restedAtMicros.getOrDefault(owner, nowMicros)) + gapMicros;
+            if (rested - nowMicros > burst * gapMicros) {
+                return false;
+            }
+            restedAtMicros.put(owner, rested);
+            return true;
+        }
     }
 
     /** The origins that one session has used. */
@@ -63,7 +95,7 @@ final class Origins {
             if (known.contains(id.origin())) {
                 return true;
             }
-            if (known.size() >= FREE_PER_SESSION && !tryTake(owner)) {
+            if (known.size() >= FREE_PER_SESSION && !newOrigins.tryTake(owner)) {
                 return false;
             }
             known.add(id.origin());

@@ -248,8 +248,10 @@ final class Requests {
     }
 
     private boolean admitFence(int request, int bytes, @Nullable Problem problem) {
+        Identity identity = caller.identity();
+        Problem refusal = problem != null ? problem : services.fullHeaps().problemWithFence(identity);
         return admit(
-                request, bytes, problem != null ? problem : services.fullHeaps().problemWithFence(caller.identity()));
+                request, bytes, refusal != null ? refusal : services.origins().chargeFence(identity));
     }
 
     private void list(ListShares list, int bytes) {
