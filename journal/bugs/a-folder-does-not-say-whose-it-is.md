@@ -11,3 +11,5 @@ Reports: R1. Harm: lost data. State: fixed.
 **Cost.** The folder's format. A server cannot change its id and keep its folder, even if it is only a gateway.
 
 **Test.** `DataFolderTest.serversRefuseEachOthersFoldersAndChangeNothing` and the three after it, which failed before the fix. On real servers, swapped folders, a foreign log and `init` over a log no longer show.
+
+**Review.** A second person followed a loss of power through the writing of the label, by reading, and found no fault.

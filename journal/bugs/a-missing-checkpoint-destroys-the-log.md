@@ -11,3 +11,5 @@ Reports: R8. Harm: lost data. State: fixed.
 **Cost.** The stranded entries stay in the heap for that long.
 
 **Test.** `LostFilesTest.theLogAfterAMissingCheckpointIsNotDestroyed`, which failed before the fix. It is the first reproduction, with 30 more starts.
+
+**Review.** A second person read it, and found no fault. `LostFilesTest.aStoppedReplicaKeepsItsEntriesButNotTheOtherGroupsLog` fails if a stopped replica does not move its entries along.

@@ -11,3 +11,5 @@ Reports: B2. Harm: wrong answer. State: fixed.
 **Cost.** One small fsync a second on each store, which no commit waits for. The folder's format.
 
 **Test.** `ClockOfAReturningGroupTest`, which is the first reproduction. Its three tests failed before the fix.
+
+**Review.** A second person read it, and tried five minutes in which only the gateways ran, followed by a blackout. A process that had run on could commit and resolve its ids.
