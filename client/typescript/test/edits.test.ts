@@ -127,6 +127,12 @@ test('a copy of one element does not vouch for another that is rebuilt', () => {
   expect(() => encodeOver([explosive({ kg: 3 }), { kg: 4 }], stored)).toThrow("'hazard'");
 });
 
+test('nor does an element that may just have been dropped', () => {
+  const stored = encodeValue([explosive(light), explosive(heavy), { kg: 9 }]);
+
+  expect(() => encodeOver([explosive({ kg: 3 }), { kg: 4 }], stored)).toThrow("'hazard'");
+});
+
 test('the time to check a list does not grow with the square of its length', () => {
   let looks = 0;
   const counted = (record: object) =>

@@ -110,7 +110,7 @@ export function encodeOver(value: unknown, stored?: Uint8Array): Uint8Array {
   if (lost !== undefined) {
     throw new TypeError(
       `A stored element of a list or set has the field '${lost}', and what takes its place does not. ` +
-        'Copy the element with all its fields, name that field with null, or use overwrite.',
+        'Copy the element with all its fields, name that field with null, or use overwrite. To drop it, do that in a put of its own.',
     );
   }
   const fields = fieldsIn(stored);
@@ -144,15 +144,14 @@ function fieldLeftOut(successors: readonly unknown[], stored: readonly Uint8Arra
   return fieldLeftOut(added, [...dropped.values()].flat());
 }
 
-/** Each stored record with a field needs an heir of its own that names it, unless there are so few heirs that it may just be gone. */
+/** Each stored record with a field needs an heir of its own that names it, if some built heir does not. */
 function fieldWithoutHeir(heirs: readonly Record<string, unknown>[], stored: readonly Fields[]): string | undefined {
-  const gone = Math.max(0, stored.length - heirs.length);
   const present = stored.flatMap((fields) => [...fields]).filter(([, value]) => value[0] !== Tag.null);
   for (const [key, fields] of groupBy(present, ([name]) => name)) {
     const name = textOfKey(key);
     const named = heirs.filter((record) => Object.hasOwn(record, name)).map((record) => record[name]);
     const isLeftOut = heirs.some((record) => isBuilt(record) && !Object.hasOwn(record, name));
-    if (isLeftOut && named.length < Math.max(1, fields.length - gone)) return name;
+    if (isLeftOut && named.length < fields.length) return name;
     const lost = fieldLeftOut(
       named,
       fields.map(([, value]) => value),
