@@ -11,3 +11,5 @@ Reports: T9. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `live-queries.test.ts`, "a query that met a share which was not open", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

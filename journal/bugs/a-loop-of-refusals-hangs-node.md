@@ -11,3 +11,5 @@ Reports: T6. Harm: hang. State: fixed.
 **Cost.** Such a loop makes about 16 calls a millisecond at most.
 
 **Test.** `lost-group.test.ts`, "a loop of refused transactions lets the process run its timers", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

@@ -11,3 +11,5 @@ Reports: K3. Harm: lost data. State: fixed.
 **Cost.** Such puts can now conflict, and run again.
 
 **Test.** `edits.test.ts`, "a put keeps a nested field that is stored after its snapshot", which failed before the fix. The report had no reproduction for TypeScript.
+
+**Review.** A second person read the change beside Java's, and found no fault.

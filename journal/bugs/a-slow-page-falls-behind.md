@@ -11,3 +11,5 @@ Reports: T5. Harm: broken promise. State: fixed.
 **Cost.** Up to 5 ms after each slow render.
 
 **Test.** `frames.test.ts`, "a slow watcher is told once of all the frames", which failed before the fix. Its first reproduction, in Chromium, is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

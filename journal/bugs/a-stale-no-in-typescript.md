@@ -11,3 +11,5 @@ Reports: C6. Harm: wrong answer. State: fixed.
 **Cost.** A body that reads and throws takes a round trip, and is refused while the cluster is out of reach. A short wait costs one attempt.
 
 **Test.** `stale-copies.test.ts`, "the body that throws on a stale copy runs again" and "a wait for a change", whose cases for the bug failed before the fix. The report had no reproduction for TypeScript.
+
+**Review.** A second person read the change beside Java's, and found no fault.

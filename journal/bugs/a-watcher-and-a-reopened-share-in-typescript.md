@@ -11,3 +11,5 @@ Reports: T10. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `live-queries.test.ts`, "a watcher gets all objects of a share that is closed and opened again", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

@@ -11,3 +11,5 @@ Reports: T3. Harm: lost data. State: fixed.
 **Cost.** None.
 
 **Test.** `transactions.test.ts`, "a body that returns before it is done is rejected", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

@@ -11,3 +11,5 @@ Reports: C2. Harm: lost data. State: fixed.
 **Cost.** Such an error now needs a new connection.
 
 **Test.** `frames.test.ts`, "an error while a frame is taken in closes the connection", which failed before the fix. It injects the error. No natural cause of one is known in TypeScript.
+
+**Review.** A second person read the change beside Java's, and found no fault.

@@ -11,3 +11,5 @@ Reports: T7. Harm: crash. State: fixed.
 **Cost.** None.
 
 **Test.** `frames.test.ts`, "what an onDurable listener throws is logged", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

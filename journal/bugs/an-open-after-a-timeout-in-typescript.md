@@ -11,3 +11,5 @@ Reports: S9. Harm: wrong answer. State: fixed.
 **Cost.** Such an open takes one more round.
 
 **Test.** `stale-copies.test.ts`, "an open does not take the answer to an earlier one for current", which failed before the fix. The report had no reproduction for TypeScript.
+
+**Review.** A second person read the change beside Java's, and found no fault.

@@ -11,3 +11,5 @@ Reports: C8. Harm: hang. State: fixed.
 **Cost.** None.
 
 **Test.** `OutcomesTest.aBodyThatOpensAndClosesAShareFindsItOpenInItsSecondRun`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

@@ -11,3 +11,5 @@ Reports: K11. Harm: wrong answer. State: fixed.
 **Cost.** The error comes up to a frame later.
 
 **Test.** `deleted-share.test.ts`, "a caller that is told of a deletion gets a new share" and "creating a share that is open here, but has been deleted", which failed before the fix. The report had no reproduction for TypeScript.
+
+**Review.** A second person read the change beside Java's, and found no fault.

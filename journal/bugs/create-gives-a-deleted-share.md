@@ -11,3 +11,5 @@ Reports: K11. Harm: wrong answer. State: fixed.
 **Cost.** The exception comes up to a frame later.
 
 **Test.** `DeletedShareAnswersTest.aCreateAfterATransactionHasMetTheDeletionGivesANewShare`, the first reproduction, which failed before the fix. The audit's pilots now demand that a share is deleted once a visit has met its deletion.
+
+**Review.** A second person found that a `create` could still give the dead share if the process had not yet had the notice. It now [waits for a fresh view](a-second-open-is-stale-in-java.md).

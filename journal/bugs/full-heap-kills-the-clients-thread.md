@@ -11,3 +11,5 @@ Reports: C3. Harm: hang. State: fixed.
 **Cost.** None beyond that of the other fix.
 
 **Test.** `ThreadTroubleTest.aConnectionWhoseThreadDiesEndsItsCallsAndTheNextGetsAnotherThread`, which failed before the fix. The first reproduction, which really fills a heap, no longer shows it in 25 runs.
+
+**Review.** A second person read the change and ran the first reproduction again. From reading, a future would still not complete if the heap ran out in the few steps between counting its call out and completing it. That was not reproduced.

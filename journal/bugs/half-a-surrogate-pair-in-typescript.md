@@ -11,3 +11,5 @@ Reports: T13. Harm: lost data. State: fixed.
 **Cost.** Programs that stored such text now get an error. An index leaves out an entry whose attribute is such a text, and lists it as unreadable.
 
 **Test.** `transactions.test.ts`, "half a surrogate pair is refused", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

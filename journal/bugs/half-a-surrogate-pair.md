@@ -11,3 +11,5 @@ Reports: C11 T13. Harm: lost data. State: fixed.
 **Cost.** Programs that stored such text now get an error.
 
 **Test.** `MappingTest.textWithHalfASurrogatePairIsRefused` and `ViewsTest.namesThatCannotBeSentAsTheyAreFailTheirCallAlone`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

@@ -11,3 +11,5 @@ Reports: C4. Harm: lost data. State: fixed.
 **Cost.** `===` no longer holds for a `data object` named `Unknown` that was read.
 
 **Test.** `UnknownChoiceTest`, which failed before the fix. It extends the first reproduction.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

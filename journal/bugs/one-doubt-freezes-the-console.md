@@ -11,3 +11,5 @@ Reports: T2. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `console.test.ts`, "a slot in doubt is drawn as that", in Chromium, which failed before the fix. Both first reproductions are gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

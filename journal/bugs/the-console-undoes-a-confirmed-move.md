@@ -11,3 +11,5 @@ Reports: T4. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `console.test.ts`, "a confirmed move that the page has not received stays at its target", in Chromium, which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

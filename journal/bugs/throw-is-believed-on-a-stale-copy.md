@@ -11,3 +11,5 @@ Reports: C6. Harm: wrong answer. State: fixed.
 **Cost.** An exception after a read takes a round trip, and gives way to a refusal while the cluster is out of reach or once the deadline has passed. A wait with under 2 s left sends one read-only attempt.
 
 **Test.** `StaleJudgementTest`, of which three tests failed before the fix. The first reproduction no longer shows it. `ThreadsTest.anInterruptEndsAWaitAsTheDeadlineWould` demanded `NOTHING_CHANGED` before anything could have been checked. It now interrupts once the view is fresh, and demands the same.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

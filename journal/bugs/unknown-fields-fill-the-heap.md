@@ -11,3 +11,5 @@ Reports: C7 L3. Harm: crash. State: fixed.
 **Cost.** A checksum and a comparison for each read of 256 bytes or more that hides something.
 
 **Test.** `VersionsTest.equalReadsShareTheirUnknownFieldsAndLetThemGoWithTheLastRecord`, which failed before the fix. The first reproductions no longer show it.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.

@@ -11,3 +11,5 @@ Reports: C15 T10. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `WatchersTest.aShareThatWasClosedAndOpenedAgainIsGivenWhole`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person read the change and ran the first reproduction again, and found no fault.
