@@ -14,3 +14,5 @@ It also changes no voters by a directory that it asked for in an earlier term.
 
 **Test.** `RemovingAServerTest.aLeaderThatHasBeenDeposedEndsNoMove`, which failed before the fix.
 The first reproduction depended on a race of a few milliseconds, and had stopped showing the bug once orders took a step longer. This story holds the move open instead, and demands directly that the voter is not removed.
+
+**Review.** A second person read the fix for an earlier empty command taken for the proof, and a late copy of `Settle`, and found no fault.

@@ -11,3 +11,5 @@ Reports: B4. Harm: wrong answer. State: fixed.
 **Cost.** A force is refused for the moment that replicas take to miss a leader that has just died.
 
 **Test.** `ForcingTest.aGroupWhoseLeaderTheGatewayCannotReachIsNotForced`, which is the first reproduction, and failed before the fix.
+
+**Review.** A second person read the fix for an order that waits in a replica that is starting, and a leader on the far side of a partition, and found no fault.

@@ -12,3 +12,5 @@ A newcomer is excused only if the move began during its present run, and only un
 **Cost.** A store that starts while the directory has no leader is not ready. A server that gives up a replica is unready from the moment that it stops voting until the move has settled, which is a few ticks as a rule.
 
 **Test.** `ReadinessTest`, whose three stories failed before the fix. The first two are the first reproductions. On real servers, the rollout that lost the group now keeps all 1,000 keys.
+
+**Review.** A second person read the fix for a newcomer that is made a voter without hearing of it, a stale copy of the directory, and a cold start, and found no fault.

@@ -16,6 +16,6 @@ A repeat on another connection, such as a second `hawser delete`, cannot be told
 The simulation's planners now accept this exception, once for each of their deletions of that name that had no answer.
 
 **Review.** A second person found that a Java call that was interrupted or cancelled was not remembered, so its repeat deleted the new share (`LateOrdersTest.aDeletionWhoseCallerStoppedWaitingIsRepeatedWithoutHarmToANewShare`, which failed, and is mended).
-`aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` is the expected failure. The planners had to accept the exception, but took its word for nothing. They now hold it to its claim that the old share is gone, as they do a deletion that has returned.
+`aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` is the expected failure. The TypeScript twin was seen to fail without the fix. The planners had to accept the exception, but took its word for nothing. They now hold it to its claim that the old share is gone, as they do a deletion that has returned.
 
 **For users.** If a `delete` has timed out and is repeated on another connection, as by a second `hawser delete`, it deletes a share that has been created under that name meanwhile.

@@ -24,11 +24,17 @@ public final class KeepingUp {
         /** What its leader had committed at later ticks. */
         final TreeMap<Long, Long> indexByTick = new TreeMap<>();
 
+        /** The last term in which its own word that it leads was taken, and how often that word has been doubted since. */
+        int ledTerm;
+
+        int doubts;
+
         Proof(long tick) {
             this.tick = tick;
         }
     }
 
+    private final Control control;
     private final Courier courier;
     private final Map<Integer, Proof> proofs = new TreeMap<>();
     private Map<Integer, ReplicaStatus> statuses = Map.of();
@@ -36,14 +42,26 @@ public final class KeepingUp {
     /** It numbers the questions, and starts at random so that an answer to an earlier run is not taken. */
     private long tick;
 
+    private long tickedAtMicros;
+
     public KeepingUp(Control control, Courier courier) {
+        this.control = control;
         this.courier = courier;
+        tickedAtMicros = control.loop().nowMicros();
         tick = control.loop().random().nextLong(1L << 60);
     }
 
     /** Takes the replicas' statuses by group, at each of the server's ticks. */
+    @SuppressWarnings("ReferenceEquality") // A replica whose loop runs makes a new status at each of its ticks.
     public void tick(Map<Integer, ReplicaStatus> latest) {
-        tick++;
+        // The groups go on while this server is paused, so the ticks that it has missed count too.
+        long nowMicros = control.loop().nowMicros();
+        long last = tick;
+        tick += Math.max(
+                1, (nowMicros - tickedAtMicros) / control.paths().silence().tickMicros());
+        tickedAtMicros = nowMicros;
+        boolean asks = tick / ASK_EVERY_TICKS > last / ASK_EVERY_TICKS;
+        Map<Integer, ReplicaStatus> earlier = statuses;
         statuses = latest;
         proofs.keySet().retainAll(latest.keySet());
         Set<Integer> leaders = new TreeSet<>();
@@ -56,12 +74,23 @@ public final class KeepingUp {
                         Math.max(proof.tick, proof.indexByTick.pollFirstEntry().getKey());
             }
             if (status.leader() == courier.self()) {
-                proof.tick = tick;
-            } else if (status.leader() != 0 && tick % ASK_EVERY_TICKS == 0) {
+                if (status != earlier.get(group)) {
+                    onLeading(proof, status.term());
+                }
+            } else if (status.leader() != 0 && asks) {
                 leaders.add(status.leader());
             }
         });
         leaders.forEach(leader -> courier.send(Mailbox.ofServer(leader), new ToServer.AskCommitted(tick)));
+    }
+
+    /** A leader that wakes may not know yet that it has been deposed. It is believed again once it has had the time to find out. */
+    private void onLeading(Proof proof, int term) {
+        if (proof.tick >= oldestThatCounts() || term != proof.ledTerm || ++proof.doubts > ServerSettings.STALL_TICKS) {
+            proof.tick = tick;
+            proof.ledTerm = term;
+            proof.doubts = 0;
+        }
     }
 
     public void onAsk(int from, ToServer.AskCommitted ask) {

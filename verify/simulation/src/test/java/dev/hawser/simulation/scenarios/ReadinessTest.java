@@ -14,6 +14,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The next server is restarted or wiped as soon as one says that it is ready, so that must be true. */
 class ReadinessTest {
@@ -103,6 +105,42 @@ class ReadinessTest {
         }
         mend.run();
         story.cluster.await(remote::isReady, Micros.ofSeconds(30), () -> remote + " is ready");
+    }
+
+    @Test
+    void aServerIsNotReadyWhileTheLoopOfAGroupThatItLedHangs() {
+        var story = new Scenario(3, 3, 1);
+        new Operator(story).fill("share0", 1);
+        SimulatedServer leader = story.leaderOf("share0");
+        for (int loop = 0; loop <= story.cluster.shape().loops(); loop++) {
+            leader.process().stall("store-" + loop, Micros.ofSeconds(30));
+        }
+
+        story.passMillis(20_000);
+
+        assertThat(story.leaderOf("share0")).isNotEqualTo(leader);
+        assertThat(leader.isReady()).isFalse();
+        story.cluster.await(leader::isReady, Micros.ofSeconds(30), () -> leader + " is ready");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aServerThatWakesFromALongPauseIsNotReadyUntilItHasCaughtUp(int id) {
+        var story = new Scenario(3, 3, 1);
+        var operator = new Operator(story);
+        SimulatedServer sleeper = story.cluster.server(id);
+        sleeper.process().pause(Micros.ofSeconds(3_600));
+        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> to.server() != id || from == id);
+        story.passMillis(5_000);
+        operator.fill("share0", 10);
+        story.passMillis(10_000);
+
+        sleeper.process().resume();
+        story.passMillis(300);
+
+        assertThat(sleeper.isReady()).isFalse();
+        mend.run();
+        story.cluster.await(sleeper::isReady, Micros.ofSeconds(5), () -> sleeper + " is ready");
     }
 
     private static void wipeAndDemandThatReadyMeansCaughtUp(Operator operator, int id, int group) {
