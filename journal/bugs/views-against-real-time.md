@@ -22,8 +22,8 @@ The tests of the store, gateway, client, torture and web modules passed, and on 
 *Why it is not in.* On a later base, `HotKeyBacklogTest.afterAnOutageTheCallsOfTheColdSecondsLeaveNoBacklogAndEveryProcessIsServedMeanwhile` fails. With its calls drawn in six ways, the patch has one call refused as overload in four, and no run without it has any.
 The p99 of its normal seconds is 546 to 1,274 ms, against 492 to 985. So hot keys really recover more slowly. The test has no margin even without the patch: four of those six runs break its limit on the p99.
 
-*To try next.* Let an attempt join its turn's round if that is still under way, where it now begins another. Let a losing attempt hear its no without waiting for a round. Tell a hot group's time to the stores before the vote is in.
-Or make recovery itself quicker, which that test needs anyway.
+*To try next.* No one part of the patch is the cause. Without the round before sending, two of the six runs still have a refusal, and without the wait before confirming, three. The bound on the stamps makes no difference.
+So make the recovery of hot keys quicker first, which that test needs anyway. Small savings are left too: an attempt could join its turn's round while that is under way, and one that has already lost needs no round.
 
 **Cost.** None yet. The patch changes the peers' protocol, and in the simulation costs this:
 
