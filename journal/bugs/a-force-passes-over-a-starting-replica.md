@@ -14,3 +14,6 @@ A server that is still reading its log does not answer yet, and `status` shows i
 
 **Test.** `ForcingTest.aForcedGroupWaitsForASoundReplicaThatIsReadingItsCheckpoint`, `aSecondForceDoesNotEndThatWait` and `staleReplicasWaitForOneThatIsReadingItsCheckpointToo`. All failed before the fix, and the first is the first reproduction.
 `RejoiningTest.aReplicaWithCommitsThatAForcedGroupLostStops` now runs for 6 s instead of 3 s before it expects the loss that it sets up. Its empty replica was forced before it had noted that it was empty, and so had skipped the 4.5 s. What the test asserts is the same.
+
+**Review.** A second person found a sibling. With five replicas, one dead and one sound, the three empty ones raced the sound one after their wait, and could win with none of the commits.
+A forced replica now backs no log that is worse than that of a candidate which it has heard in the last 4.5 s. `ForcingTest.emptyReplicasDoNotOutvoteASoundOneWhileAFifthIsDead` failed before. If that candidate cannot win, the group waits until an operator stops it.

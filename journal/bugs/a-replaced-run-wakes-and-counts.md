@@ -13,8 +13,13 @@ A unanimous election was a second way in, as its rejoining voters counted at onc
 
 **Cost.** A new kind of entry, a new field in a checkpoint's header, and a changed message between replicas. If a voter that was not rejoining fails in the moment between a unanimous election and its first entry, the group waits for it,
 as it would have done a moment earlier. A late message of a dead run can make the living one rejoin once more. Half or more of the voters running twice is still outside the promise, as is a sole voter that runs twice.
-A replica that an operator has forced is trusted without an entry until a leader has admitted it.
+A replica that an operator's order did not reach does not count the forced ones. A group that loses its leader before they are admitted may need one more force.
 
 **Test.** `TwinTest`, of which four stories failed before the fix, and `StormTest.noConfirmedCommandIsLostWhileAServerRunsBesideItsStandIn`, of which 31 seeds in 400 did.
 On real servers, with an empty and with a copied folder for the stand-in, only one side now confirms commits, and the old run exits once the network has healed.
 `LeadingTest` and `DecoderFuzzerTest` build their messages and headers with the new fields.
+
+**Review.** A second person broke this in two ways, each with lost commits. A run that was forced, or was waiting with the order, counted for ever, also beside its stand-in. Now each replica notes its log's admissions when the order reaches it, and counts a forced run only until there is a later one.
+And after a force had dropped the entry that admitted an old run, that run's vote elected a second leader. A replica now starts over when a candidate's log shows that it has missed a force.
+Four more stories in `TwinTest` failed before that, as did one seed in 400 of the new `StormTest.noConfirmedCommandIsLostIfOnlySoundReplicasAreForced`. The same hole for founders was [closed with their own fix](new-group-never-starts.md). The first reproduction on real servers, `WokenTwinTest`, passes.
+Two stories in `RaftTest` and one in `RejoiningTest` forced one replica alone, which `force-rejoin` never does. They now give the order to both that run, and assert the same.

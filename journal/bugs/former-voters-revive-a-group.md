@@ -17,7 +17,7 @@ We checked this argument, and it holds for any rule that sees only the folders a
 The first contact with a newer server [stops the fork](two-histories-of-the-directory-mix.md), and destroys nothing.
 A sole voter whose own volume is rolled back, with no server in reach that knows better, is the same case, also just after it was replaced and before the directory has heard so.
 
-**For users.** If the volumes of all servers that once held the directory are rolled back to snapshots, and no server with a newer directory is in reach, they serve the old state as if they had only lost power.
+**For users.** If the servers that held the directory at some earlier time start with no newer server in reach, and each was rolled back to a snapshot of that time or has been down since, apart from fewer than half that start empty, they serve the old state as if they had only lost power.
 
 **Cost.** A move waits while a voter that stays is down, until that one is back or is removed. A cold start of a data group, or a restart of its sole voter, waits for group 0, and each start of a replica adds one read of the directory.
 Two empty disks among four voters need a force. No format changes.
@@ -30,3 +30,7 @@ On real servers the move of the first reproduction now waits for server 1, and t
 the founders, one present and one former voter with the same lost disks as before, and the newcomers down. Their assertions are the same.
 `DirectoryTest.emptyDisksDoNotHelpAnAbsenteeReviveAGroupAsItOnceWas` and `emptyDisksThatHearOnlyFromTheAbsenteeDoNotHelpItEither` changed in the same way.
 `RemovingAServerTest` has five replicas instead of three, with which its move may still go on without the sleeper.
+
+**Review.** A second person checked the argument, which holds, but for more cases than it named. Not every volume must be rolled back: a server that has been down since *t* holds those bytes anyway, and a cluster that lost power and one disk of three must serve too.
+So one snapshot, one empty folder and one absentee are enough, [even without a move](old-copies-start-a-stopped-group.md). Some volume must be rolled back unnoticed, as a majority took part in what followed *t*, and half of the voters being incomplete elects nobody.
+The four changed stories of revival keep their assertions, and each fails if the floor and the rule about incomplete voters are taken out.

@@ -8,13 +8,13 @@ Reports: K25. Harm: lost data. State: partly fixed.
 
 **Fix.** `log-extent` holds its own time of birth, and is a new file each time that it is written. So a copy is noticed, even one that was written over the present files, and all its groups count as incomplete. A probe finds out whether the file system and the JDK give times of birth, as the JDK otherwise gives that of the last change.
 
-No fix is possible for snapshots of all volumes: the servers then hold the same bytes, and get the same messages, as after a loss of power at that time. If only some are rolled back, any other server that remembers more objects, as it does [for a sole voter](a-sole-voter-answers-from-an-old-disk.md). A replica elects no leader until all servers have answered, or for a second. An objection that comes after an election only reaches the server's log: stopping the group then is left to try.
+No fix is possible for snapshots of all volumes: the servers then hold the same bytes, and get the same messages, as after a loss of power at that time. The same holds if one of three has been down since the snapshot of the second, and the third starts empty: that is a loss of power with one lost disk, after which the group must serve. Otherwise, if only some are rolled back, any other server that remembers more objects, as it does [for a sole voter](a-sole-voter-answers-from-an-old-disk.md). A replica elects no leader until all servers have answered, or for a second. An objection that comes after an election only reaches the server's log: stopping the group then is left to try.
 
 **Cost.** After most of a group's folders were copied at once, it needs `force-rejoin`, even if the copies are current. That loses nothing. Each store sends every other server ten small messages a second, and a cold start takes up to a second longer if a server is down.
 
-**Test.** `LostFilesTest.oldCopiesOfMostFoldersStopTheGroup`, `anOldCopyIsNoticedThoughItWasWrittenOverThePresentFiles` and `DataFolderTest.copiedFoldersStartOnlyWithAnOperatorsConsentAndLoseNothing`, which failed before the fix. `LostFilesTest.oldSnapshotsOfAllVolumesStopTheGroup` is expected to fail.
+**Test.** `LostFilesTest.oldCopiesOfMostFoldersStopTheGroup`, `anOldCopyIsNoticedThoughItWasWrittenOverThePresentFiles` and `DataFolderTest.copiedFoldersStartOnlyWithAnOperatorsConsentAndLoseNothing`, which failed before the fix. `LostFilesTest.oldSnapshotsOfAllVolumesStopTheGroup` and `oneOldSnapshotAndOneEmptyDiskStopTheGroup` are expected to fail.
 
-**For users.** If most of a group's volumes are rolled back to snapshots, or its folders are copied back on a file system that keeps no times of birth, and no server that remembers later writes is in reach at the start, the group can start without its later commits and without a warning.
+**For users.** If every replica that held a commit loses it, some by a volume that is rolled back to a snapshot (or a folder that is copied back on a file system without times of birth) and fewer than half of the group by an empty or damaged disk, and no server that remembers later writes is in reach at the start, the group can start without that commit and without a warning.
 
 **Review.** A second person found the argument sound only for snapshots of all volumes, and built the witnesses for three replicas too (`DataFolderTest.snapshotsOfMostVolumesStopTheGroupIfAServerThatLacksTheCommitsRemembersMore`, which failed before). The false alarm that had stood against that is gone, as a store ignores what was heard before its present log began (`aServerThatSleptThroughTheReplacementOfDisksRaisesNoAlarm`, which fails without that rule). JDK 17 and 25 give the same time of birth on ext4. No other file system was tried.
 `LostHistoryTest` rolls back all stores under running gateways, which would now object. It keeps them out of reach until the elections are over, so it still tests a loss that no store has noticed, with the same assertions.

@@ -34,7 +34,10 @@ public interface Replica {
      */
     void learn(Position floor, List<Integer> wanted, List<Integer> holders);
 
-    /** An operator's order to vote again without the proof that nothing was lost. It can lose confirmed commits. */
+    /**
+     * An operator's order to vote again without the proof that nothing was lost, and to count the others that do. So every
+     * running replica must get it. It can lose confirmed commits.
+     */
     void forceRejoin();
 
     /** Lets it vote without waiting for the others. The caller must know that this server has never run the replica before. */

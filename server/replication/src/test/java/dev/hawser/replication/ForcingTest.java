@@ -7,6 +7,7 @@ import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A force starts its group, and loses no more than it must. The history fails a story that loses a command. */
 class ForcingTest {
@@ -49,6 +50,43 @@ class ForcingTest {
         cluster.runMillis(8_000);
 
         cluster.commit(1);
+    }
+
+    @Test
+    void emptyReplicasDoNotOutvoteASoundOneWhileAFifthIsDead() {
+        for (int seed = 0; seed < 10; seed++) {
+            var cluster = new Cluster(seed, 5, 5, 1, ReplicationSettings.tiny()).start();
+            cluster.commit(20);
+            cluster.runMillis(100);
+            cluster.node(5).crash();
+            cluster.node(4).restart();
+            cluster.nodes().subList(0, 3).forEach(node -> node.restartWith(new MemoryDisk()));
+            cluster.runMillis(1_000 + 70 * seed);
+
+            force(cluster.nodes().subList(0, 4));
+
+            cluster.commit(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-force-cannot-start-a-group-that-left-its-founders.md",
+            withExceptions = AssertionError.class)
+    void aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone() {
+        var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
+        MemoryDisk old = cluster.node(3).disk().copy();
+        cluster.moveTo(0, List.of(3, 4, 5));
+        cluster.nodes().forEach(Node::crash);
+        cluster.node(3).restartWith(old);
+        cluster.node(4).restartWith(new MemoryDisk());
+        cluster.node(5).restartWith(new MemoryDisk());
+        cluster.runMillis(1_000);
+
+        force(cluster.nodes().subList(2, 5));
+        cluster.runMillis(10_000);
+
+        cluster.awaitLeader();
     }
 
     @Test

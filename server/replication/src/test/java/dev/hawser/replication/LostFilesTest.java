@@ -184,6 +184,21 @@ class LostFilesTest {
         assertStaysStopped(cluster);
     }
 
+    /** The three cannot tell this from a loss of power in which server 3 lost its disk, after which they must serve. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/old-copies-start-a-stopped-group.md", withExceptions = AssertionError.class)
+    void oneOldSnapshotAndOneEmptyDiskStopTheGroup() {
+        var cluster = Cluster.of(3);
+        MemoryDisk old = cluster.node(2).disk().copy();
+        cluster.node(1).crash();
+        cluster.commit(10);
+        cluster.node(2).restartWith(old);
+        cluster.node(3).restartWith(new MemoryDisk());
+        cluster.node(1).start();
+
+        assertStaysStopped(cluster);
+    }
+
     @Test
     void aSoleVoterDoesNotAnswerFromAnOldCopy() {
         var sole = Cluster.of(1);

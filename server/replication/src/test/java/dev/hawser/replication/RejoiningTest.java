@@ -247,6 +247,7 @@ class RejoiningTest {
         cluster.network().isolate(1);
         cluster.node(2).restartWith(new MemoryDisk());
         cluster.node(2).replica().forceRejoin();
+        cluster.node(3).replica().forceRejoin();
         assertThatThrownBy(() -> cluster.runMillis(6_000)).hasMessageContaining("commands held by the new leader");
 
         cluster.network().heal();

@@ -31,6 +31,13 @@ class StormTest {
         runSeeds(seed -> (seed % 2 == 0 ? new Storm(seed) : new Storm(seed).focused()).withTwins());
     }
 
+    @Test
+    void noConfirmedCommandIsLostIfOnlySoundReplicasAreForced() {
+        runSeeds(seed -> seed % 2 == 0
+                ? new Storm(seed).withForces()
+                : new Storm(seed).withForces().withTwins());
+    }
+
     private static void runSeeds(LongFunction<Storm> storms) {
         long first = Long.getLong("storm.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))

@@ -121,6 +121,83 @@ class TwinTest {
         assertThat(added.node(3).status().leader()).isZero();
     }
 
+    @Test
+    void aForcedRunThatWasReplacedBeforeItsAdmissionElectsNobody() {
+        replaceAForcedRun();
+
+        split(2, 1);
+        cluster.commit(5);
+        cluster.runMillis(8_000);
+
+        assertThat(cluster.node(2).status().leader()).isZero();
+    }
+
+    @Test
+    void aLeaderDoesNotCountTheAcknowledgementsOfSuchARun() {
+        replaceAForcedRun();
+        cluster.runMillis(4_000);
+        int before = cluster.committed();
+
+        split(1, 2);
+        cluster.node(1).propose(0, 20);
+        cluster.runMillis(500);
+
+        assertThat(cluster.committed()).isEqualTo(before);
+    }
+
+    @Test
+    void aRunThatWasFrozenWithAnOrderToForceItElectsNobodyBesideItsStandIn() {
+        cluster.node(3).restart();
+        cluster.network().isolate(3);
+        cluster.runMillis(100);
+        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.runMillis(100);
+        cluster.network().heal();
+        replace(3);
+        cluster.awaitCaughtUp(3);
+
+        split(2, 1);
+        cluster.commit(5);
+        cluster.runMillis(12_000);
+
+        assertThat(cluster.node(2).status().leader()).isZero();
+    }
+
+    @Test
+    void aRunFromAHistoryThatWasGivenUpElectsNobody() {
+        cluster.commit(20);
+        replace(3);
+        cluster.node(1).restartWith(new MemoryDisk());
+        cluster.node(2).restartWith(new MemoryDisk());
+        cluster.history(0).giveUp();
+        cluster.runMillis(100);
+        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.commit(1);
+        cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
+        assertThat(cluster.awaitLeader().id()).isEqualTo(1);
+
+        split(2, 1);
+        cluster.commit(5);
+        cluster.await("the twin to wake", () -> cluster.scheduler().nowMicros() > FROZEN_MICROS + 500_000);
+        cluster.runMillis(4_000);
+        cluster.network().leadToTwin(Set.of());
+        cluster.network().heal();
+
+        cluster.commit(1);
+        cluster.awaitCaughtUp(2);
+    }
+
+    /** The group is forced while server 3 is cut off, and that one then freezes. */
+    private void replaceAForcedRun() {
+        cluster.node(3).restart();
+        cluster.network().isolate(3);
+        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.await("the force", () -> cluster.node(3).status().role() == ReplicaStatus.Role.FOLLOWER);
+        cluster.network().heal();
+        replace(3);
+        cluster.awaitCaughtUp(3);
+    }
+
     private Node replace(int server) {
         cluster.node(server).loop().pauseFor(FROZEN_MICROS);
         return cluster.startStandIn(server, new MemoryDisk());

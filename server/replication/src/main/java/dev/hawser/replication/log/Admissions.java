@@ -19,7 +19,12 @@ public record Admissions(Map<Integer, Long> indexes) {
 
     /** Tells whether another run of the server has rejoined, or begun to, since the entry at this index admitted one. */
     public boolean isReplaced(int server, long admittedIndex) {
-        return (admittedIndex == FOUNDER ? 0 : admittedIndex) < indexes.getOrDefault(server, 0L);
+        return (admittedIndex == FOUNDER ? 0 : admittedIndex) < indexOf(server);
+    }
+
+    /** Returns the index of the server's last admission, or 0. */
+    public long indexOf(int server) {
+        return indexes.getOrDefault(server, 0L);
     }
 
     /** Returns the admissions of the log that has this entry too. */

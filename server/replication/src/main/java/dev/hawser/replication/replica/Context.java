@@ -10,6 +10,8 @@ import dev.hawser.replication.wal.GroupLog;
 import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ final class Context {
     final GroupLog log;
     final GuardedDisk disk;
 
+    private final Map<Integer, Claim> claims = new TreeMap<>();
+    private Admissions admissionsAtForce = Admissions.NONE;
     private long incarnation;
     private long admittedIndex = Envelope.REJOINING;
     private @Nullable Position directorysFloor;
@@ -36,6 +40,9 @@ final class Context {
     private long lastTickMicros;
     private Runnable settle = () -> {};
     private boolean stopped;
+
+    /** An entry that is admitting a run, which does not know that yet. */
+    private record Claim(long incarnation, long admittedIndex) {}
 
     Context(int group, ReplicationSettings settings, Loop loop, Mesh mesh, GroupLog log, GuardedDisk disk) {
         this.group = group;
@@ -79,13 +86,37 @@ final class Context {
         admittedIndex = Envelope.REJOINING;
     }
 
+    /**
+     * Notes an operator's order, which goes to all running replicas. No entry has admitted a forced run, so it counts here
+     * only until the log admits another run of its server. It cannot judge that itself, as it may have been frozen.
+     */
+    void trustForcedRuns(Admissions admissions) {
+        admissionsAtForce = admissions;
+        claims.clear();
+    }
+
+    /** Notes that the last of a server's admissions is about this run. */
+    void noteCurrent(int server, long incarnation, Admissions admissions) {
+        claims.put(server, new Claim(incarnation, admissions.indexOf(server)));
+    }
+
     /** Tells whether a message is from a run that these admissions have replaced, and if so lets that run know. */
     boolean turnsAway(int from, Envelope envelope, Admissions admissions) {
-        boolean replaced = envelope.admitted() && admissions.isReplaced(from, envelope.admittedIndex());
+        boolean replaced = !envelope.rejoining() && admissions.isReplaced(from, admittedIndexOf(from, envelope));
         if (replaced) {
             send(from, new Message.Replaced(envelope.incarnation()));
         }
         return replaced;
+    }
+
+    private long admittedIndexOf(int from, Envelope envelope) {
+        if (envelope.admitted()) {
+            return envelope.admittedIndex();
+        }
+        Claim claim = claims.get(from);
+        return claim != null && claim.incarnation() == envelope.incarnation()
+                ? claim.admittedIndex()
+                : admissionsAtForce.indexOf(from);
     }
 
     void learnFloor(Position floor) {

@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final int MAX_DOUBLINGS = 3;
+
+    /** A candidate asks again within so many election timeouts. */
+    private static final int RIVAL_TIMEOUTS = 10;
+
     private static final int TIMEOUTS_BEFORE_REPORT = 10;
 
     private final Context context;
@@ -30,6 +34,8 @@ final class Election {
     private final Map<Integer, Long> heardAtMicros = new TreeMap<>();
     private final Map<Integer, Long> incarnations = new TreeMap<>();
     private @Nullable Ballots ballots;
+    private Position rival = Position.START;
+    private long rivalHeardAtMicros;
     private long deadlineMicros;
     private int lostInARow;
     private int votesBeingSynced;
@@ -42,7 +48,17 @@ final class Election {
     }
 
     private boolean mayBack(Position last) {
+        if (context.isForced() && last.isBefore(bestRival())) {
+            // Forced replicas may be a majority, but must lose no more than the best one that is in reach.
+            return false;
+        }
         return !context.isRejoining() || (context.knowsFloor() && !last.isBefore(context.floor()));
+    }
+
+    /** Returns the end of the best log whose replica is standing for election. */
+    private Position bestRival() {
+        boolean stands = context.listenedMicros() - rivalHeardAtMicros < RIVAL_TIMEOUTS * timeoutMicros();
+        return stands ? rival : Position.START;
     }
 
     void heardFrom(int server, long incarnation) {
@@ -135,6 +151,10 @@ final class Election {
     }
 
     void onRequest(int candidate, Envelope envelope, Message.VoteRequest request) {
+        if (!request.last().isBefore(bestRival())) {
+            rival = request.last();
+            rivalHeardAtMicros = context.listenedMicros();
+        }
         boolean isPoll = request.ballot() == Ballot.POLL;
         int term = isPoll ? envelope.term() + 1 : envelope.term();
         // The library repeats a vote without looking at the log again, but a candidate may since have lost its own.

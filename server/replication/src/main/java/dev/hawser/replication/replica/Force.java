@@ -22,6 +22,9 @@ final class Force {
      */
     private static final int SKIPPED_TERMS = 20_000;
 
+    /** A group that is never forced takes far fewer terms to pass a replica by. */
+    private static final int TELLING_TERMS = 1_000;
+
     private final Context context;
     private List<Integer> wanted = List.of();
     private List<Integer> holders = List.of();
@@ -32,6 +35,11 @@ final class Force {
 
     Force(Context context) {
         this.context = context;
+    }
+
+    /** Tells whether the group may have been forced between these two entries. */
+    static boolean liesBetween(Position earlier, Position later) {
+        return later.term() - earlier.term() >= TELLING_TERMS;
     }
 
     void learn(List<Integer> wanted, List<Integer> holders) {

@@ -6,6 +6,7 @@ import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointFiles;
 import dev.hawser.replication.checkpoint.CheckpointHeader;
 import dev.hawser.replication.checkpoint.StoredCheckpoint;
+import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Position;
@@ -70,6 +71,10 @@ final class Participant implements Raft.Sender {
         return raft.members().voters();
     }
 
+    Admissions admissions() {
+        return raft.log().admissions();
+    }
+
     boolean holds(Position position) {
         return position.index() <= raft.commitIndex()
                 || position.equals(raft.log().positionAt(position.index()));
@@ -120,7 +125,7 @@ final class Participant implements Raft.Sender {
         election.heardFrom(from, envelope.incarnation());
         Message message = envelope.message();
         if (message instanceof Message.VoteRequest request) {
-            election.onRequest(from, envelope, request);
+            onVoteRequest(from, envelope, request);
         } else if (message instanceof Message.Vote vote) {
             election.onVote(from, envelope, vote);
         } else if (message instanceof Message.Abstention abstention) {
@@ -129,6 +134,10 @@ final class Participant implements Raft.Sender {
                 || message instanceof Message.Beat
                 || message instanceof Message.Offer) {
             following.receive(from, envelope);
+            if (!envelope.admitted() && envelope.term() == raft.term()) {
+                // What a leader's log says of its own server is about that leader.
+                context.noteCurrent(from, envelope.incarnation(), admissions());
+            }
         } else if (message instanceof Message.TakeOver takeOver) {
             election.onTakeOver(from, envelope.term(), takeOver);
         } else if (message instanceof Message.Readmit latest) {
@@ -153,6 +162,18 @@ final class Participant implements Raft.Sender {
         } else if (message instanceof Message.Alive) {
             election.onRefusal(envelope.term());
         }
+    }
+
+    private void onVoteRequest(int from, Envelope envelope, Message.VoteRequest request) {
+        // A forced candidate counts its own vote, and cannot see in its log whether it has been replaced.
+        if (!envelope.admitted() && context.turnsAway(from, envelope, admissions())) {
+            return;
+        }
+        if (context.isAdmitted() && Force.liesBetween(last(), request.last())) {
+            // A force may have dropped the entry that admitted this run, so its index proves nothing any more.
+            startOver();
+        }
+        election.onRequest(from, envelope, request);
     }
 
     void tick() {
@@ -253,7 +274,10 @@ final class Participant implements Raft.Sender {
     }
 
     private void startOver() {
-        LOG.warn("Another run of server {} has joined group {}, so this one must rejoin", context.self, context.group);
+        LOG.warn(
+                "Another run of server {} may have joined group {}, so this one must rejoin",
+                context.self,
+                context.group);
         context.startOver();
         readmit = null;
         election.waitForLeader();

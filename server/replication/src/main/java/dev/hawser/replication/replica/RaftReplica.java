@@ -48,6 +48,7 @@ final class RaftReplica implements Replica {
     private Position floor = Position.START;
     private Position recoveredLast = Position.START;
     private Position keptByGroup = Position.START;
+    private boolean wasForcedWhileStarting;
     private boolean discarded;
 
     RaftReplica(Context context, StateMachine machine, CheckpointFiles files, Runnable onDiscarded) {
@@ -169,6 +170,10 @@ final class RaftReplica implements Replica {
         }
         unused = null;
         participant = new Participant(context, machine, files, receiver, checkpoint, entries, this::stop);
+        if (wasForcedWhileStarting) {
+            wasForcedWhileStarting = false;
+            context.trustForcedRuns(participant.admissions());
+        }
         return participant;
     }
 
@@ -329,6 +334,11 @@ final class RaftReplica implements Replica {
     public void forceRejoin() {
         LOG.warn("Group {} votes again on an operator's order, without proof that it lost nothing.", context.group);
         force.order();
+        if (participant != null) {
+            context.trustForcedRuns(participant.admissions());
+        } else {
+            wasForcedWhileStarting = true;
+        }
     }
 
     @Override

@@ -38,6 +38,7 @@ public final class Storm {
 
     private boolean loaded = true;
     private boolean hasTwins;
+    private boolean hasForces;
     private @Nullable Node twin;
 
     public Storm(long seed) {
@@ -72,12 +73,21 @@ public final class Storm {
         return this;
     }
 
+    /** Forces servers that have lost nothing, which must lose nothing, until one of them has a stand-in. */
+    public Storm withForces() {
+        hasForces = true;
+        return this;
+    }
+
     /** Returns a summary that differs if two runs did. */
     public String run() {
         cluster.nodes().forEach(Node::start);
         load();
         for (int i = 0; i < FAULTS; i++) {
             strike(cluster.nodes().get(random.nextInt(cluster.nodes().size())));
+            if (hasForces && twin == null && random.nextBoolean()) {
+                force();
+            }
             if (hasTwins) {
                 troubleWithTwin();
             }
@@ -151,6 +161,13 @@ public final class Storm {
         cluster.nodes().stream()
                 .filter(any -> !any.isUp() && random.nextInt(3) == 0)
                 .forEach(Node::restart);
+    }
+
+    private void force() {
+        int group = random.nextInt(cluster.groups());
+        cluster.nodes().stream()
+                .filter(node -> node.isUp() && !forgetful.contains(node.id()) && random.nextInt(4) > 0)
+                .forEach(node -> node.replica(group).forceRejoin());
     }
 
     private void troubleWithTwin() {
