@@ -40,7 +40,7 @@ record GroupServices(
     @Override
     public GroupService create(GroupEntry group, Loop loop) {
         return group.number() == Directory.GROUP
-                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop.random()))
+                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths.silence()))
                 : new OfStore(new StoreGroup(
                         group.number(), group.bornAfter(), loop, clock, paths, roster, settings, memory, heap, meters));
     }

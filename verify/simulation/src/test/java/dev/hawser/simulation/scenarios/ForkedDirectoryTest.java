@@ -1,5 +1,7 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.server.peers.ToServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -186,6 +188,118 @@ class ForkedDirectoryTest {
         assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("server 1 has stopped"));
         assertThat(present).allMatch(SimulatedServer::isReady);
         assertThat(keys(gateway, "yard")).containsOnlyKeys("early", "late");
+    }
+
+    /** One replica has run on, but has missed the last versions. It wins the election without having heard of the force. */
+    @Test
+    void aForceCountsAlsoIfItsOrderMissesTheReplicaThatWins() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(other, "yard", "box");
+        Runnable mend = cluster.network()
+                .partition(
+                        host -> List.of(cluster.server(3).host(), other.host()).contains(host),
+                        host -> SimulatedServer.isServer(host)
+                                && !List.of(cluster.server(3).host(), other.host()).contains(host));
+        passSeconds(5);
+        put(gateway, "public", "notice");
+        List.of(cluster.server(1), cluster.server(2), gateway).forEach(SimulatedServer::cutPower);
+        mend.run();
+        putBack(List.of(2), copies);
+        Runnable hear = cluster.meshes()
+                .tap((from, to, parcel) -> to.server() != 3 || !isAnOrderToForce(to, parcel));
+        force(other);
+        passSeconds(5);
+        hear.run();
+        put(other, "payroll", "salary");
+
+        gateway.start();
+        passSeconds(3);
+
+        assertThat(cluster.server(3).isReady()).isTrue();
+        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
+    }
+
+    /** The only server that it hears at first has the versions that the force has lost. */
+    @Test
+    void aStandInThatFetchesTheLostDirectoryGivesItUpOrStopsAlone() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        SimulatedServer standIn = cluster.server(1);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(gateway, "public", "notice");
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        putBack(List.of(2, 3, other.id()), copies);
+        force(other);
+        put(other, "payroll", "salary");
+        List<String> late = List.of(gateway.host(), standIn.host());
+        Runnable meet = cluster.network().partition(late::contains, host -> !late.contains(host));
+        standIn.swapDisk(new SimulatedDisk(dice.fork()));
+        List.of(gateway, standIn).forEach(SimulatedServer::start);
+        passSeconds(3);
+        assertThat(standIn.catalog().share("public")).isNotNull();
+
+        meet.run();
+        passSeconds(5);
+
+        // That depends on whether the forced log or a heartbeat reaches it first.
+        if (standIn.catalog().fork() != null) {
+            standIn.swapDisk(new SimulatedDisk(dice.fork()));
+            standIn.start();
+        }
+        cluster.awaitReady();
+        assertThat(standIn.catalog().share("public")).isNull();
+        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
+    }
+
+    /** The cluster was copied while it was off, so neither side went further in the last era that they have in common. */
+    @Test
+    void formerVotersThatWereRemovedCannotStopTheCluster() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        List<SimulatedServer> former = cluster.stores();
+        put(gateway, "yard", "early");
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        cluster.servers().forEach(SimulatedServer::start);
+        cluster.awaitReady();
+        List<SimulatedServer> present = List.of(addServer(true), addServer(true), addServer(true));
+        former.forEach(server -> admin(gateway, "drain", Order.forServer(server.id())));
+        for (int i = 0; i < 60 && !status(gateway).settled(); i++) {
+            passSeconds(1);
+        }
+        former.forEach(SimulatedServer::cutPower);
+        passSeconds(3);
+        former.forEach(server -> admin(gateway, "remove", Order.forServer(server.id())));
+        put(gateway, "yard", "late");
+        List<String> old = former.stream().map(SimulatedServer::host).toList();
+        Runnable meet = cluster.network().partition(old::contains, host -> !old.contains(host));
+        putBack(List.of(1, 2, 3), copies);
+        assertThat(former).allMatch(SimulatedServer::isReady);
+
+        meet.run();
+        passSeconds(5);
+
+        former.forEach(this::assertHasStopped);
+        assertThat(present).allMatch(SimulatedServer::isReady);
+        assertThat(keys(gateway, "yard")).containsOnlyKeys("early", "late");
+    }
+
+    private static boolean isAnOrderToForce(Mailbox to, byte[] parcel) {
+        if (to.kind() != Mailbox.Kind.SERVER) {
+            return false;
+        }
+        var in = new ByteReader(parcel);
+        // The sender's time, which in a parcel that was passed on follows its id.
+        if (in.readLong() < 0) {
+            in.skip(Long.BYTES);
+        }
+        while (in.hasMore()) {
+            if (ToServer.read(in) instanceof ToServer.ForceRejoin) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void assertHasStopped(SimulatedServer server) {

@@ -171,7 +171,11 @@ public final class DirectoryCopy {
             return false;
         }
         History.Relation relation = known.history().relationOf(other);
-        if (relation == History.Relation.BEATEN) {
+        // In a tie nothing shows that this side has lost anything, and an operator has given that server up.
+        boolean isTiedWithRemoved = relation == History.Relation.RIVAL
+                && other.relationOf(known.history()) == History.Relation.RIVAL
+                && known.layout().isRemoved(from);
+        if (relation == History.Relation.BEATEN || isTiedWithRemoved) {
             beaten = other;
         } else if (relation == History.Relation.RIVAL) {
             stop(other, from, FORKED);

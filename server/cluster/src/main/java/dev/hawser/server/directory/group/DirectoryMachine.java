@@ -1,5 +1,8 @@
 package dev.hawser.server.directory.group;
 
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.runtime.Timer;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -22,7 +25,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A replica of group 0, and its leader. It runs on the server's control loop. */
@@ -36,7 +38,8 @@ public final class DirectoryMachine implements StateMachine {
     private final Courier courier;
     private final ClusterClock clock;
     private final DirectoryCopy copy;
-    private final RandomGenerator random;
+    private final Loop loop;
+    private final Silence silence;
 
     /** What this leader has proposed, in the order in which it will be applied. */
     private final Deque<Proposal> proposals = new ArrayDeque<>();
@@ -45,9 +48,11 @@ public final class DirectoryMachine implements StateMachine {
     private @Nullable DirectoryState state;
     private boolean leading;
     private int forces;
+    private Timer spreading = Timer.NONE;
 
-    public DirectoryMachine(Courier courier, ClusterClock clock, DirectoryCopy copy, RandomGenerator random) {
-        this.random = random;
+    public DirectoryMachine(Courier courier, ClusterClock clock, DirectoryCopy copy, Loop loop, Silence silence) {
+        this.loop = loop;
+        this.silence = silence;
         this.courier = courier;
         this.clock = clock;
         this.copy = copy;
@@ -57,18 +62,52 @@ public final class DirectoryMachine implements StateMachine {
 
     public void start(Replica started) {
         replica = started;
-        courier.open(Mailbox.Kind.GROUP, Directory.GROUP, Request::read, this::propose);
+        courier.open(Mailbox.Kind.GROUP, Directory.GROUP, Request::read, this::onRequest);
     }
 
     public void close() {
         onFollow();
+        spreading.cancel();
         courier.close(Mailbox.Kind.GROUP, Directory.GROUP);
     }
 
     /** Hears that an operator has forced this replica. Whichever of the forced replicas leads first logs that. */
     public void onForced() {
         Directory own = copy.latest();
-        forces = own == null ? 1 : own.history().forces() + 1;
+        noteForces(own == null ? 1 : own.history().forces() + 1);
+    }
+
+    private void noteForces(int count) {
+        Directory own = copy.latest();
+        if (count > forces && (own == null || count > own.history().forces())) {
+            forces = count;
+            if (leading) {
+                beginEra();
+            }
+            spreading.cancel();
+            spreadForces();
+        }
+    }
+
+    /** The order may have missed the replica that wins, or that one may restart. So all are told until the force has been logged. */
+    private void spreadForces() {
+        Directory own = copy.latest();
+        if (own != null && own.history().forces() < forces) {
+            var news = new Request(0, own.history().bookmark(), 0, new Command.BeginEra(0, forces, 0));
+            for (int holder : own.layout().group(Directory.GROUP).holders()) {
+                courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), news);
+            }
+            spreading = loop.schedule(silence.tickMicros(), this::spreadForces);
+        }
+    }
+
+    /** Only a leader begins an era. From another replica, the command is news of a force. */
+    private void onRequest(int server, Request request) {
+        if (!(request.command() instanceof Command.BeginEra news)) {
+            propose(server, request);
+        } else if (copy.agreesWith(request.copy())) {
+            noteForces(news.forces());
+        }
     }
 
     @Override
@@ -86,9 +125,13 @@ public final class DirectoryMachine implements StateMachine {
                             own.shares().revision(),
                             new Command.Adopt(new DirectoryState(own, fencedThrough))));
         }
-        int idsToSkip = random.nextInt(FEWEST_SKIPPED_IDS, 5 * FEWEST_SKIPPED_IDS);
-        var era = new Command.BeginEra(random.nextLong() | 1, forces, idsToSkip);
-        propose(courier.self(), new Request(1, Bookmark.none(Directory.GROUP), 0, era));
+        beginEra();
+    }
+
+    private void beginEra() {
+        int idsToSkip = loop.random().nextInt(FEWEST_SKIPPED_IDS, 5 * FEWEST_SKIPPED_IDS);
+        var era = new Command.BeginEra(loop.random().nextLong() | 1, forces, idsToSkip);
+        propose(courier.self(), new Request(1L + forces, Bookmark.none(Directory.GROUP), 0, era));
     }
 
     @Override
