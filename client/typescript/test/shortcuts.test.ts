@@ -463,3 +463,40 @@ test('a shortcut whose hello named a deleted share is closed', async () => {
 
   expect(leader.isLinked).toBe(false);
 });
+
+describe('two sessions and two histories', () => {
+  test('a shortcut of another era than the main session is given up before its frame', async () => {
+    const { gateway, leader, time } = await hotYard();
+    await gateway.say(wire.bookmark(9n, 200), berthThrough(110));
+
+    await leader.say(wire.bookmark(7n, 100), add(YARD, 102), end(102));
+
+    expect(leader.isLinked).toBe(false);
+    expect(time()).toBe(100);
+  });
+
+  test("a main session that enters another era unaware of a shortcut's bookmark is replaced", async () => {
+    const { gateway, leader, time } = await hotYard();
+    await gateway.say(wire.bookmark(7n, 90), berthThrough(110));
+    await leader.say(wire.bookmark(7n, 100), add(YARD, 102), end(102));
+
+    await gateway.say(wire.bookmark(9n, 200), add(YARD, 120), end(120));
+    gateway.takeAll('bookmarks');
+    await pass(1_000);
+
+    expect(time()).toBe(102);
+    expect(gateway.take('bookmarks').bookmarks).toEqual([{ group: 1, era: 7n, index: 100 }]);
+  });
+
+  test("a main session hears of a shortcut's bookmark ahead of an attempt, and may then enter another era", async () => {
+    const { gateway, leader, time, rewriteSlot } = await hotYard();
+    await gateway.say(wire.bookmark(7n, 90), berthThrough(110));
+    await leader.say(wire.bookmark(7n, 100), add(YARD, 102), end(102), wire.deleted([YARD]));
+
+    await rewriteSlot();
+    expect(gateway.take('bookmarks').bookmarks).toEqual([{ group: 1, era: 7n, index: 100 }]);
+    await gateway.say(wire.bookmark(7n, 100), wire.bookmark(9n, 200), add(YARD, 120), end(120));
+
+    expect(time()).toBe(120);
+  });
+});

@@ -158,7 +158,11 @@ export class Connection {
 
   /** Drops the message if there is no session. */
   send(message: ToGateway | Uint8Array): void {
-    if (this.#session?.isWelcomed) this.#session.send(message instanceof Uint8Array ? message : encode(message));
+    if (!this.#session?.isWelcomed) return;
+    // The message may rest on what a shortcut has brought.
+    const bookmarks = this.bookmarks.takeUnknownToMainSession();
+    if (bookmarks.length > 0) this.#session.send(encode({ kind: 'bookmarks', bookmarks }));
+    this.#session.send(message instanceof Uint8Array ? message : encode(message));
   }
 
   close(why: string): void {
@@ -307,8 +311,6 @@ export class Connection {
       this.send({ kind: 'renew', token: this.#sessionToken });
     }
     if (this.#session?.isWelcomed) this.#session.giveReceipt();
-    const bookmarks = this.bookmarks.takeUnknownToMainSession();
-    if (bookmarks.length > 0) this.send({ kind: 'bookmarks', bookmarks });
     if (this.#hasOverloadToReport) this.send({ kind: 'overloaded' });
     this.#hasOverloadToReport = false;
     this.send({ kind: 'probe', number: this.probes.next() });
@@ -338,7 +340,9 @@ export class Connection {
     } else if (message.kind === 'gateways') {
       this.#nameAddresses();
     } else if (message.kind === 'bookmarks') {
-      this.bookmarks.note(message.bookmarks, 'main');
+      if (!this.bookmarks.noteFromMainSession(message.bookmarks)) {
+        this.#fail('it has entered another era, and has yet to check what a shortcut has brought');
+      }
     } else if (message.kind === 'closing') {
       this.#chooser.onNotice(session);
     } else if (message.kind === 'referral') {
@@ -406,6 +410,7 @@ export class Connection {
     this.#chooser.onSessionEnded();
     this.#session?.close();
     this.#session = undefined;
+    this.bookmarks.onMainSessionEnded();
     this.#redial = setTimeout(() => this.#dial(), pauseMs);
     this.listener.onSessionLost();
   }

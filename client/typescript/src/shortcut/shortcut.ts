@@ -180,7 +180,8 @@ export class Shortcut {
       case 'pulse':
         return this.#onPulse(message);
       case 'bookmarks':
-        return around.connection.bookmarks.note(message.bookmarks, 'shortcut');
+        if (!around.connection.bookmarks.noteFromShortcut(message.bookmarks)) around.onFailed(this);
+        return;
       case 'fragment':
         return this.#hold(message.data.length);
       case 'framePart':

@@ -1,5 +1,6 @@
 import { expect, vi } from 'vitest';
 import type { Socket, TransactionId } from '../../src/index.js';
+import { readBookmark } from '../../src/wire/bookmark.js';
 import { Reader } from '../../src/kernel/reader.js';
 import { Writer } from '../../src/kernel/writer.js';
 import { type Change, readChange, writeWrite } from '../../src/kernel/writes.js';
@@ -111,6 +112,7 @@ export const wire = {
   moved: (share: number, group: number) => new Writer().byte(34).varint(share).varint(group),
   deniedAsMoved: ({ id, number }: Named) =>
     writeId(new Writer().byte(9), id).varint(number).varint(7).byte(12).varint(0).key(''),
+  bookmark: (era: bigint, index: number) => new Writer().byte(40).varint(1).varint(1).i64(era).varint(index),
   closing: () => new Writer().byte(18),
   turnIsNext: () => new Writer().byte(20),
   excerpt(share: number, through: number, entries: Writer[]) {
@@ -123,6 +125,9 @@ export const wire = {
 export function readSent(input: Reader) {
   const kind = input.byte();
   switch (kind) {
+    case 40:
+    case 41:
+      return { kind: 'bookmarks', bookmarks: input.list(readBookmark) } as const;
     case 1:
     case 13: {
       const [, cluster, token, view] = [input.varint(), input.i64(), input.string(), input.varint()];

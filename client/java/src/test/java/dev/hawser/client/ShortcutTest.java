@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.kernel.wire.Bookmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -350,6 +351,49 @@ class ShortcutTest extends ClientStory {
 
         loop.passMillis(1_250);
         assertThat(done(call)).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @Test
+    void aShortcutOfAnotherEraThanTheMainSessionIsGivenUpBeforeItsFrame() {
+        gateway.send(bookmark(9, 200), berthThrough(110));
+
+        leader.send(bookmark(7, 100), add(YARD, 102), end(102));
+
+        assertThat(leader.isLinked()).isFalse();
+        assertThat(client.snapshot().time()).isEqualTo(100);
+    }
+
+    @Test
+    void aMainSessionThatEntersAnotherEraUnawareOfAShortcutsBookmarkIsReplaced() {
+        gateway.send(bookmark(7, 90), berthThrough(110));
+        leader.send(bookmark(7, 100), add(YARD, 102), end(102));
+
+        gateway.send(bookmark(9, 200), add(YARD, 120), end(120));
+        loop.passMillis(1_000);
+
+        assertThat(client.snapshot().time()).isEqualTo(102);
+        assertThat(gateway.takeAll(ToGateway.Hello.class))
+                .last()
+                .extracting(ToGateway.Hello::bookmarks)
+                .isEqualTo(bookmark(7, 100).bookmarks());
+    }
+
+    @Test
+    void aMainSessionHearsOfAShortcutsBookmarkAheadOfAnAttemptAndMayThenEnterAnotherEra() {
+        gateway.send(bookmark(7, 90), berthThrough(110));
+        leader.send(bookmark(7, 100), add(YARD, 102), end(102));
+        leader.send(new ToProcess.Deleted(List.of(YARD)));
+
+        rewriteSlot("!");
+        assertThat(gateway.take(ToGateway.Bookmarks.class).bookmarks())
+                .isEqualTo(bookmark(7, 100).bookmarks());
+        gateway.send(bookmark(7, 100), bookmark(9, 200), add(YARD, 120), end(120));
+
+        assertThat(client.snapshot().time()).isEqualTo(120);
+    }
+
+    private static ToProcess.Bookmarks bookmark(long era, long index) {
+        return new ToProcess.Bookmarks(List.of(new Bookmark(1, era, index)));
     }
 
     private Attempt submitByShortcut(CompletableFuture<?> call) {

@@ -3,35 +3,78 @@ package dev.hawser.client.connection;
 import dev.hawser.kernel.wire.Bookmark;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** How far the process has seen each group's history. By these a gateway can tell that the cluster has lost some of it. */
+/**
+ * How far the process has seen each group's history. By these a gateway can tell that the cluster has lost some of it.
+ *
+ * <p>A bookmark replaces one of another era only if its gateway has checked that one. Otherwise the main session and a shortcut could
+ * bring two histories, and only one of them would be remembered.
+ */
 final class Bookmarks {
     private final Map<Integer, Bookmark> byGroup = new TreeMap<>();
     private final Map<Integer, Bookmark> unknownToMainSession = new TreeMap<>();
+
+    /** The groups in which a shortcut has got ahead, until the main session has come as far or has echoed the bookmark. */
+    private final Set<Integer> unconfirmed = new TreeSet<>();
 
     List<Bookmark> all() {
         return List.copyOf(byGroup.values());
     }
 
-    void note(List<Bookmark> bookmarks, boolean fromShortcut) {
+    /** Takes the main session's bookmarks, or returns false if the session must be replaced, as it has missed one of a shortcut. */
+    boolean noteFromMainSession(List<Bookmark> bookmarks) {
+        if (bookmarks.stream().anyMatch(news -> unconfirmed.contains(news.group()) && !isOfKnownEra(news))) {
+            return false;
+        }
         for (Bookmark bookmark : bookmarks) {
-            Bookmark known = byGroup.get(bookmark.group());
-            if (known == null || bookmark.index() > known.index()) {
+            if (bookmark.index() >= known(bookmark.group()).index()) {
                 byGroup.put(bookmark.group(), bookmark);
-                if (fromShortcut) {
-                    unknownToMainSession.put(bookmark.group(), bookmark);
-                } else {
-                    unknownToMainSession.remove(bookmark.group());
-                }
+                unknownToMainSession.remove(bookmark.group());
+                unconfirmed.remove(bookmark.group());
             }
         }
+        return true;
+    }
+
+    /** Takes a shortcut's bookmarks, or returns false if it must be given up, as only the main session leads into another era. */
+    boolean noteFromShortcut(List<Bookmark> bookmarks) {
+        if (!bookmarks.stream().allMatch(this::isOfKnownEra)) {
+            return false;
+        }
+        for (Bookmark bookmark : bookmarks) {
+            if (bookmark.index() > known(bookmark.group()).index()) {
+                byGroup.put(bookmark.group(), bookmark);
+                unknownToMainSession.put(bookmark.group(), bookmark);
+                unconfirmed.add(bookmark.group());
+            }
+        }
+        return true;
+    }
+
+    /** The next main session gets all of them in its hello. */
+    void onMainSessionEnded() {
+        unknownToMainSession.clear();
+        unconfirmed.clear();
     }
 
     /** Returns those in which a shortcut has got ahead of the main session since the last call. */
     List<Bookmark> takeUnknownToMainSession() {
+        if (unknownToMainSession.isEmpty()) {
+            return List.of();
+        }
         List<Bookmark> taken = List.copyOf(unknownToMainSession.values());
         unknownToMainSession.clear();
         return taken;
+    }
+
+    private boolean isOfKnownEra(Bookmark bookmark) {
+        return known(bookmark.group()).era() == bookmark.era();
+    }
+
+    private Bookmark known(int group) {
+        return byGroup.getOrDefault(group, Bookmark.none(group));
     }
 }

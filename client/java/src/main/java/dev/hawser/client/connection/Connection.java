@@ -133,8 +133,9 @@ public final class Connection {
         return hello.with(bookmarks.all());
     }
 
-    public void onShortcutsBookmarks(List<Bookmark> brought) {
-        bookmarks.note(brought, true);
+    /** Returns false if the shortcut must be given up, as it may bring another history than the main session. */
+    public boolean takeShortcutsBookmarks(List<Bookmark> brought) {
+        return bookmarks.noteFromShortcut(brought);
     }
 
     public String token() {
@@ -179,6 +180,11 @@ public final class Connection {
     /** Sends at the end of this pass of the loop, or drops the message if there is no session. */
     public void send(byte[] message) {
         if (session != null && session.isWelcomed() && state() != ConnectionState.CLOSED) {
+            // The message may rest on what a shortcut has brought.
+            List<Bookmark> news = bookmarks.takeUnknownToMainSession();
+            if (!news.isEmpty()) {
+                session.send(new ToGateway.Bookmarks(news).encode());
+            }
             session.send(message);
         }
     }
@@ -303,10 +309,6 @@ public final class Connection {
         if (session != null) {
             session.giveReceipt();
         }
-        List<Bookmark> news = bookmarks.takeUnknownToMainSession();
-        if (!news.isEmpty()) {
-            send(new ToGateway.Bookmarks(news));
-        }
         if (hasOverloadToReport) {
             hasOverloadToReport = false;
             send(new ToGateway.Overloaded());
@@ -328,7 +330,9 @@ public final class Connection {
         } else if (message instanceof ToProcess.Gateways gateways) {
             onGateways(from, gateways.addresses());
         } else if (message instanceof ToProcess.Bookmarks brought) {
-            bookmarks.note(brought.bookmarks(), false);
+            if (!bookmarks.noteFromMainSession(brought.bookmarks())) {
+                abandon(from, "it has entered another era, and has yet to check what a shortcut has brought");
+            }
         } else if (message instanceof ToProcess.Pulse pulse) {
             probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
@@ -402,6 +406,7 @@ public final class Connection {
 
     private void endSession(Session ending) {
         ending.close();
+        bookmarks.onMainSessionEnded();
         if (chooser != null) {
             chooser.close();
         }

@@ -206,6 +206,8 @@ final class Shortcut implements Link.Listener {
             if (!ready && !carried.isEmpty()) {
                 owner.onFailed(this, "it cannot reach its shares");
             }
+        } else if (message instanceof ToProcess.Bookmarks brought) {
+            owner.onBookmarks(this, brought);
         } else if (message instanceof ToProcess.FramePart part) {
             collect(part.section());
         } else if (message instanceof ToProcess.FrameEnd end) {

@@ -143,11 +143,15 @@ public final class Shortcuts {
         connection.onAnsweredElsewhere();
     }
 
+    void onBookmarks(Shortcut from, ToProcess.Bookmarks brought) {
+        if (!connection.takeShortcutsBookmarks(brought.bookmarks())) {
+            onFailed(from, "it is in another era than the main session");
+        }
+    }
+
     void onAnswer(ToProcess message) {
         if (message instanceof ToProcess.Refused refused) {
             listener.onRefusedByShortcut(refused);
-        } else if (message instanceof ToProcess.Bookmarks brought) {
-            connection.onShortcutsBookmarks(brought.bookmarks());
         } else {
             listener.onMessage(message);
         }
