@@ -18,3 +18,13 @@ A group remembers 16,384 eras, and a process that last saw it before those is cl
 
 **Test.** `LostHistoryTest`, whose stories of a loss failed before the fix, and `lost-history.test.ts`. `-Dloss.seeds=N` runs more seeds of forces and rollbacks under load. The first reproductions on real servers no longer show.
 That of C9 now needs a force, as a sole voter refuses a folder that was copied back. The wiretaps of the simulation and of torture look inside the message that carries the bookmarks, so that they pick out the same messages as before.
+
+**Review.** A second person found four faults in stories and scripted tests, and mended them. Each test failed first.
+
+- If the share moved after the loss, and its former group was out of reach, a process or a gateway that returned put a container into two slots. Now the former group must vouch for the bookmark, or the share is sent afresh.
+  A process that reconnects with a share that has moved waits one more round trip between gateway and leader, and an attempt that it sends meanwhile is rerun. While the former group is down, each reconnection costs a whole copy of the share.
+- The main session and a shortcut could bring two histories, of which the process remembered one. Now only the main session changes eras, in both clients, and the gateway echoes a shortcut's bookmarks. An election may cost a process with a shortcut a reconnection.
+- A gateway whose clock was over an hour behind closed an honest process for good. It now asks all groups for the time first.
+- With a made-up bookmark, one attempt across groups held back another group's views for 0.6 s. The group that lacks the bookmark now votes no at once.
+
+The hostile fuzzer now sends bookmarks. The tests are in `LostHistoryTest`, `ShortcutTest` and `shortcuts.test.ts`.

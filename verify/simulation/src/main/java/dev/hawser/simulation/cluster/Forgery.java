@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.TransactionId;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.values.CollectionKey;
@@ -32,6 +33,11 @@ public final class Forgery implements Link.Listener {
         this.opened = opened;
         link = dialer.dial(gateway, this);
         link.send(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()).encode());
+    }
+
+    /** Claims to have seen so much of a group's history. */
+    public void claim(Bookmark bookmark) {
+        link.send(new ToGateway.Bookmarks(List.of(bookmark)).encode());
     }
 
     /** Adds one to a counter in each of the shares, and returns the verdict. */

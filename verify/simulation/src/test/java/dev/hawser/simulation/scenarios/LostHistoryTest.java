@@ -1,5 +1,8 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.simulation.cluster.Forgery;
+import dev.hawser.TransactionId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -155,6 +158,128 @@ class LostHistoryTest {
         }
     }
 
+    /** The share's new group knows nothing of the loss, and the group that does is out of reach. */
+    @ParameterizedTest
+    @EnumSource
+    void aProcessBuildsNothingOnWhatWasLostOfAShareThatHasMovedSince(Loss loss) {
+        SimulatedClient old = connectWithABox();
+        lose(loss, () -> {
+            move(old, "A-2");
+            old.process().pause(Micros.ofSeconds(600));
+        });
+        moveYardToTheOtherGroup(cluster.stores().get(1));
+        cluster.silenceGroup(1);
+
+        old.process().resume();
+
+        assertBuildsOnlyOnWhatSurvived(old);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aGatewayServesNothingThatWasLostOfAShareThatHasMovedSince(Loss loss) {
+        SimulatedClient old = connectWithABox();
+        SimulatedServer gateway = cluster.gateways().get(0);
+        lose(loss, () -> {
+            move(old, "A-2");
+            old.process().pause(Micros.ofSeconds(600));
+            gateway.process().pause(Micros.ofSeconds(600));
+        });
+        moveYardToTheOtherGroup(cluster.stores().get(1));
+        cluster.silenceGroup(1);
+
+        gateway.process().resume();
+        old.process().resume();
+
+        assertBuildsOnlyOnWhatSurvived(old);
+    }
+
+    private void assertBuildsOnlyOnWhatSurvived(SimulatedClient old) {
+        move(old, "A-3");
+        passSeconds(5);
+        move(old, "A-4");
+        Map<String, String> truth = entries(connect());
+        assertThat(truth).hasSize(1);
+        if (old.hawser().state() != ConnectionState.CLOSED) {
+            assertThat(entries(old)).isEqualTo(truth);
+        }
+    }
+
+    private void moveYardToTheOtherGroup(SimulatedServer via) {
+        admin(via, "move", Json.read("{\"share\": \"yard\", \"group\": 2}", Order.class));
+        passSeconds(3);
+        assertThat(via.catalog().share("yard").group()).isEqualTo(2);
+    }
+
+    /** The gateway has seen an election that the process has missed, and no leader is left to say that nothing was lost. */
+    @Test
+    void aBookmarkThatCannotBeJudgedHoldsUpNoShareOfAnotherGroup() {
+        connectWithABox();
+        SimulatedClient process = cluster.connect(List.of("yard", "gate"));
+        process.process().pause(Micros.ofSeconds(600));
+        cluster.stores().forEach(SimulatedServer::cutPower);
+        cluster.stores().forEach(SimulatedServer::start);
+        passSeconds(15);
+        cluster.silenceGroup(1);
+        process.process().resume();
+        passSeconds(5);
+
+        SharedMap<String, String> trucks = process.share("gate").map("trucks", String.class);
+        for (int i = 0; i < 20; i++) {
+            String truck = "T-" + i;
+            assertThat(await(process.hawser().runAsync(tx -> trucks.put(tx, truck, "in"))))
+                    .isInstanceOf(Outcome.Committed.class);
+            passSeconds(1);
+            assertThat(process.hawser().snapshot().age()).hasSeconds(0);
+        }
+    }
+
+    /** The gateway's machine has slept, so its clock is hours behind, and it has yet to hear of that. */
+    @Test
+    void aGatewayWhoseClockIsBehindClosesNoProcess() {
+        SimulatedServer sleeper = cluster.gateways().get(0);
+        SimulatedServer other = cluster.addServer(false, true);
+        other.start();
+        cluster.awaitReady();
+        SimulatedClient process = cluster.connect(cluster.newClient(0, List.of(other, sleeper)), YARD);
+        await(process.hawser().runAsync(tx -> slots(process).put(tx, "A-1", "MSKU1")));
+        passSeconds(1);
+        Runnable meet = cluster.network()
+                .partition(sleeper.host()::equals, host -> SimulatedServer.isServer(host) && !host.equals(sleeper.host()));
+        sleeper.process().suspend(Micros.ofSeconds(600));
+        cluster.jumpClock(cluster.stores().get(0).process(), Micros.ofSeconds(7_200));
+        passSeconds(5);
+        move(process, "A-2");
+
+        other.cutPower();
+        passSeconds(2);
+        sleeper.process().resume();
+        passSeconds(2);
+        meet.run();
+        passSeconds(5);
+
+        assertThat(move(process, "A-3")).isInstanceOf(Outcome.Committed.class);
+    }
+
+    /** One group ignores its part of the attempt, while the other has prepared its own. */
+    @Test
+    void anAttemptWithAMadeUpBookmarkHoldsUpNobodysView() {
+        connectWithABox();
+        SimulatedClient bystander = cluster.connect(List.of("gate"));
+        SharedMap<String, String> trucks = bystander.share("gate").map("trucks", String.class);
+        Forgery forgery = await(cluster.newClient(0).prepareForgery(List.of("yard", "gate")));
+        TransactionId id = bystander.hawser().newTransactionId();
+        passSeconds(1);
+
+        forgery.claim(new Bookmark(1, 7, Long.MAX_VALUE));
+        var unused = forgery.submit(id, "count");
+        cluster.timeline().runFor(Micros.ofMillis(10));
+
+        long startMicros = cluster.timeline().nowMicros();
+        await(bystander.hawser().runAsync(tx -> trucks.put(tx, "T-1", "in")));
+        assertThat(cluster.timeline().nowMicros() - startMicros).isLessThan(Micros.ofMillis(100));
+    }
+
     /** Processes keep moving one box, at any moment of the loss and of the recovery. */
     @ParameterizedTest
     @MethodSource("seeds")
@@ -214,16 +339,19 @@ class LostHistoryTest {
         }
         stores.subList(1, stores.size()).forEach(SimulatedServer::start);
         passSeconds(3);
-        var forced = new CompletableFuture<String>();
-        stores.get(1)
-                .catalog()
-                .admin(
-                        "force-rejoin",
-                        Json.write(Order.forGroup(null)),
-                        cluster.newClient(0).loop(),
-                        Answer.of(forced::complete, problem -> forced.complete(problem.text())));
-        assertThat(await(forced)).contains("told to vote");
+        assertThat(admin(stores.get(1), "force-rejoin", Order.forGroup(null))).contains("told to vote");
         passSeconds(7);
+    }
+
+    private String admin(SimulatedServer via, String command, Order order) {
+        var result = new CompletableFuture<String>();
+        via.catalog()
+                .admin(
+                        command,
+                        Json.write(order),
+                        cluster.newClient(0).loop(),
+                        Answer.of(result::complete, problem -> result.complete(problem.text())));
+        return await(result);
     }
 
     private List<SimulatedDisk> copyDisks() {

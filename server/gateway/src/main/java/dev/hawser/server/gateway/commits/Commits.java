@@ -122,7 +122,11 @@ public final class Commits {
         flight.takenAtMicros = routes.loop().nowMicros();
         inFlight.put(id, flight);
         routes.trace().enter(id.id(), Trace.Stage.GATEWAY_VOTES);
-        sendIfAllAreLed(flight);
+        if (split.readsDoubtfulCopy() && !split.isWithdrawn()) {
+            deny(flight, Denial.of(Denial.Reason.MOVED));
+        } else {
+            sendIfAllAreLed(flight);
+        }
     }
 
     private @Nullable Problem whyNotNow(Committer from, Attempt attempt, List<Integer> groups) {

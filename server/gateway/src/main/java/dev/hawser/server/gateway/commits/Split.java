@@ -35,6 +35,7 @@ final class Split {
     private final List<Integer> groups = new ArrayList<>(2);
     private final List<OpenShare> misplaced = new ArrayList<>(0);
     private boolean usesShareOnlyReadable;
+    private boolean readsDoubtfulCopy;
 
     /** Takes an attempt all of whose shares the caller has open. */
     Split(Caller caller, ToGateway.Submit submit) {
@@ -44,6 +45,7 @@ final class Split {
             OpenShare share =
                     Objects.requireNonNull(caller.share(whole.parts().get(i).share()));
             usesShareOnlyReadable |= !share.writable();
+            readsDoubtfulCopy |= !whole.parts().get(i).reads().isEmpty() && caller.isInDoubt(share, whole.snapshot());
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
             groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
             if (groupOfPart[i] != share.group()) {
@@ -93,8 +95,13 @@ final class Split {
         return usesShareOnlyReadable;
     }
 
+    /** Tells whether it has read a copy that may be of a lost history. No group could tell, so it must not be validated. */
+    boolean readsDoubtfulCopy() {
+        return readsDoubtfulCopy;
+    }
+
     boolean isWithdrawn() {
-        return !misplaced.isEmpty() && !whole.writesNothing();
+        return (readsDoubtfulCopy || !misplaced.isEmpty()) && !whole.writesNothing();
     }
 
     /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */

@@ -12,6 +12,7 @@ final class FrameMaker {
     private final Counts counts;
     private final ShareSet open;
     private final Joins joins;
+    private final MovedCopies movedCopies;
     private final Hurry hurry;
     private final Cadence cadence;
     private final Probes probes;
@@ -23,6 +24,7 @@ final class FrameMaker {
             Counts counts,
             ShareSet open,
             Joins joins,
+            MovedCopies movedCopies,
             Hurry hurry,
             Cadence cadence,
             Probes probes,
@@ -31,6 +33,7 @@ final class FrameMaker {
         this.counts = counts;
         this.open = open;
         this.joins = joins;
+        this.movedCopies = movedCopies;
         this.hurry = hurry;
         this.cadence = cadence;
         this.probes = probes;
@@ -44,7 +47,7 @@ final class FrameMaker {
         if (!hurried && !onBeat && joins.isEmpty()) {
             return null;
         }
-        Capture capture = Capture.of(open.shares(), view);
+        Capture capture = Capture.of(open.shares(), view, movedCopies::needsFreshCopy);
         if (capture == null) {
             return null;
         }
@@ -69,7 +72,7 @@ final class FrameMaker {
      */
     @Nullable
     Frame nextOnDemand(long view) {
-        Capture capture = hurry.pursue() ? Capture.of(open.shares(), view) : null;
+        Capture capture = hurry.pursue() ? Capture.of(open.shares(), view, movedCopies::needsFreshCopy) : null;
         if (capture == null || capture.highest() < capture.lowest()) {
             return null;
         }

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import java.util.Collections;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
@@ -35,6 +36,7 @@ public final class FrameStream {
     /** Shares that the process wants back once their group answers again. No frame waits for them, or mentions them. */
     private final ShareSet aside = new ShareSet();
 
+    private final MovedCopies movedCopies;
     private final Joins joins;
     private final DeletionNotices deletions;
     private final Hurry hurry;
@@ -54,6 +56,7 @@ public final class FrameStream {
     private long viewFromElsewhere;
 
     private boolean stirred;
+    private long viewUnderWay;
     private long probeUnderWay;
     private int lostGroups;
     private long noRoomCount;
@@ -77,13 +80,15 @@ public final class FrameStream {
         this.counts = counts;
         this.bookmarks = bookmarks;
         this.view = view;
-        this.joins = new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir);
+        this.movedCopies = new MovedCopies(routes, bookmarks);
+        this.joins = new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir, this::areHistoriesKnownToAgree);
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
-        this.maker = new FrameMaker(routes, counts, open, joins, hurry, cadence, probes, this::hurry);
+        this.maker = new FrameMaker(routes, counts, open, joins, movedCopies, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
         shares.forEach(open::add);
+        movedCopies.add(shares, Collections.nCopies(shares.size(), view));
         open.moved().forEach(outlet::send);
         this.watches = watches;
         this.startTime = routes.clock().now();
@@ -98,12 +103,16 @@ public final class FrameStream {
      */
     public void join(int request, List<OpenShare> shares, List<Long> views, Bookmark directory) {
         bookmarks.tellDirectory(directory);
+        if (!views.isEmpty()) {
+            movedCopies.add(shares, views);
+        }
         joins.add(request, shares, views);
     }
 
     public void closeShare(int id) {
         open.remove(id);
         aside.remove(id);
+        movedCopies.remove(id);
         stir();
     }
 
@@ -116,6 +125,7 @@ public final class FrameStream {
 
     /** Follows a share to its new group, if the session holds it, and goes on with whatever has waited for it. */
     public void onMove(int id) {
+        OpenShare before = share(id);
         for (ShareSet joining : joins.shareSets()) {
             joining.followMove(id);
         }
@@ -125,6 +135,9 @@ public final class FrameStream {
             if (moved) {
                 outlet.send(share.placement());
             }
+            if (before != null && before.tap().missesASeal()) {
+                movedCopies.add(List.of(share), List.of(Math.max(Math.max(view, viewUnderWay), viewFromElsewhere)));
+            }
             stir();
         }
     }
@@ -132,6 +145,11 @@ public final class FrameStream {
     public @Nullable OpenShare share(int id) {
         OpenShare share = open.get(id);
         return share != null ? share : aside.get(id);
+    }
+
+    /** See {@link dev.hawser.server.gateway.lane.Caller#isInDoubt}. */
+    public boolean isInDoubt(OpenShare share, long snapshot) {
+        return movedCopies.isInDoubt(share, snapshot);
     }
 
     /** Returns the shares that are open, set aside or waiting to join. */
@@ -212,7 +230,7 @@ public final class FrameStream {
      * shares further than a frame can take them, since a frame stops at the hot share's closed time, which lags on purpose.
      */
     public ToProcess.Excerpt excerptAfter(long time) {
-        if (!bookmarks.allow(open.groups())) {
+        if (!bookmarks.allow(open.groups()) || Arrays.stream(open.shares()).anyMatch(movedCopies::needsFreshCopy)) {
             return new ToProcess.Excerpt(List.of());
         }
         List<ToProcess.Excerpt.Run> runs = new ArrayList<>();
@@ -348,8 +366,8 @@ public final class FrameStream {
         if (watches) {
             tellOfLostGroups();
         }
-        if (!joins.isEmpty()) {
-            joins.failHopeless();
+        if (!joins.isEmpty() && joins.failHopeless()) {
+            movedCopies.keepOnly(heldShares());
         }
         outlet.release();
         if (!joins.isEmpty() || writer.isUnderWay() || !cadence.canSkipBeat()) {
@@ -362,27 +380,23 @@ public final class FrameStream {
             return;
         }
         if (!writer.isUnderWay()) {
-            if (!areHistoriesKnownToAgree()) {
+            if (!areHistoriesKnownToAgree(open)) {
                 return;
             }
             Frame next = watches ? maker.next(view, onBeat) : maker.nextOnDemand(view);
             if (next == null) {
                 return;
             }
+            movedCopies.onFrame(open);
+            viewUnderWay = next.view();
             probeUnderWay = probes.advance(open, next.view());
             writer.begin(next);
         }
         writer.goOn();
     }
 
-    private boolean areHistoriesKnownToAgree() {
-        boolean agree = bookmarks.allow(open.groups());
-        if (!joins.isEmpty()) {
-            for (ShareSet joining : joins.shareSets()) {
-                agree &= bookmarks.allow(joining.groups());
-            }
-        }
-        return agree;
+    private boolean areHistoriesKnownToAgree(ShareSet shares) {
+        return bookmarks.allow(shares.groups()) && !movedCopies.awaitAnswer(shares.shares());
     }
 
     private void finish(Frame frame) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import java.util.function.Predicate;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess.Failed;
@@ -36,6 +37,7 @@ final class Joins {
     private final ShareSet aside;
     private final long beatMicros;
     private final Runnable wake;
+    private final Predicate<ShareSet> mayBeSent;
     private final List<Join> waiting = new ArrayList<>();
     private int shareCount;
     private Timer check = Timer.NONE;
@@ -62,7 +64,8 @@ final class Joins {
         }
     }
 
-    Joins(Routes routes, Outlet outlet, ShareSet open, ShareSet aside, long beatMicros, Runnable wake) {
+    Joins(Routes routes, Outlet outlet, ShareSet open, ShareSet aside, long beatMicros, Runnable wake, Predicate<ShareSet> mayBeSent) {
+        this.mayBeSent = mayBeSent;
         this.routes = routes;
         this.outlet = outlet;
         this.open = open;
@@ -114,7 +117,7 @@ final class Joins {
 
     /** Adds to the capture the opens that can join now, and announces them. If there are any, the frame must follow. */
     boolean admit(Capture capture, long namedRound) {
-        return waiting.removeIf(join -> admit(join, capture, namedRound));
+        return waiting.removeIf(join -> mayBeSent.test(join.shares) && admit(join, capture, namedRound));
     }
 
     private boolean admit(Join join, Capture capture, long namedRound) {
@@ -160,8 +163,9 @@ final class Joins {
                 && Arrays.stream(join.shares.groups()).noneMatch(group -> routes.seemsLeaderless(group.group()));
     }
 
-    void failHopeless() {
-        waiting.removeIf(join -> {
+    /** Fails the opens that cannot succeed, and tells whether there were any. */
+    boolean failHopeless() {
+        return waiting.removeIf(join -> {
             Problem problem = whyHopeless(join);
             if (problem != null) {
                 shareCount -= join.shares.size();

@@ -179,10 +179,10 @@ public final class Hub {
         return inTouch;
     }
 
-    /** Tells whether every group has answered a round. This server's cluster clock has then passed all times that have been logged. */
-    public boolean hasHeardAllGroups() {
+    /** Tells whether every group has answered a later round. This server's cluster clock has then passed all times logged before it. */
+    public boolean hasHeardAllGroupsAfter(long earlierRound) {
         return IntStream.rangeClosed(1, catalog.groupCount())
-                .allMatch(group -> progress(group).latestAfter(0) != GroupProgress.UNKNOWN);
+                .allMatch(group -> progress(group).latestAfter(earlierRound) != GroupProgress.UNKNOWN);
     }
 
     /** Returns about how much of the heap the copies of shares take. */

@@ -69,6 +69,16 @@ public final class ShareTap {
         return latest;
     }
 
+    /** Tells whether the hub has copied the share afresh on the way to the last successor, so that the copies need not be of one history. */
+    public boolean missesASeal() {
+        for (ShareTap next = successor; next != null; next = next.successor) {
+            if (next.sealTime == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the number of the move that has brought the share to this tap's group, or 0. */
     public int move() {
         return move;

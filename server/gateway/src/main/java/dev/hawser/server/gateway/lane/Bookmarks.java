@@ -35,7 +35,16 @@ public final class Bookmarks {
     private final class Track {
         final int group;
         Bookmark pending;
-        long toldIndex;
+
+        /** How far the process has seen the group. */
+        Bookmark seen;
+
+        /** What the process had seen when some copy came into doubt, until the leader says that it is not lost. */
+        Bookmark doubted;
+
+        /** Whether a share that has left the group waits for that. */
+        boolean isQuestioned;
+
         boolean wasJudged;
 
         /** Whether a frame has been able to hold something of the group. A share may have left it since. */
@@ -46,6 +55,8 @@ public final class Bookmarks {
         Track(int group) {
             this.group = group;
             pending = Bookmark.none(group);
+            seen = pending;
+            doubted = pending;
         }
 
         /** A process may name any group, and the hub must not come to believe in one that does not exist. */
@@ -78,8 +89,8 @@ public final class Bookmarks {
                 continue;
             }
             Track track = track(bookmark.group());
-            if (bookmark.index() > track.toldIndex) {
-                track.toldIndex = bookmark.index();
+            if (bookmark.index() > track.seen.index()) {
+                track.seen = bookmark;
                 track.pending = bookmark;
                 track.wasJudged = false;
             }
@@ -93,12 +104,45 @@ public final class Bookmarks {
             if (track.isPending(fed) && (track.isUsed || !track.wasJudged)) {
                 routes.send(fed.group(), new ToGroup.Judge(routes.lane(), session, track.pending, fed));
             }
+            if (track.isQuestioned) {
+                routes.send(fed.group(), new ToGroup.Judge(routes.lane(), session, track.doubted, fed));
+            }
         }
+    }
+
+    /** Takes nothing that the process has seen so far for a part of a moved share's history, until its group has said so. */
+    public void doubtAll() {
+        tracks.values().forEach(track -> track.doubted = track.seen);
+    }
+
+    /** Returns the groups that the share may have left and that have yet to clear a doubt. Their leaders are asked from now on. */
+    public List<Integer> questionFormerGroupsOf(OpenShare share) {
+        int moves = share.tap().move();
+        if (moves == 0) {
+            return List.of();
+        }
+        List<Integer> groups = new ArrayList<>();
+        for (Track track : tracks.values()) {
+            boolean mayBeFormer = track.group != share.group()
+                    && (moves > 1 || track.group == share.entry().firstGroup());
+            if (mayBeFormer && !track.doubted.isNone()) {
+                track.isQuestioned = true;
+                groups.add(track.group);
+            }
+        }
+        return groups;
     }
 
     /** Takes a leader's answer, and tells whether the session may go on. */
     public boolean take(ToLane.Judged judged) {
         Track track = tracks.get(judged.asked().group());
+        if (track != null && track.doubted.equals(judged.asked())) {
+            if (!judged.held()) {
+                return false;
+            }
+            track.doubted = Bookmark.none(track.group);
+            track.isQuestioned = false;
+        }
         if (track == null || !track.pending.equals(judged.asked())) {
             return true;
         }
@@ -135,8 +179,8 @@ public final class Bookmarks {
         List<Bookmark> news = new ArrayList<>();
         for (Track track : tracks.values()) {
             Bookmark fed = track.fed();
-            if (track.isUsed && !fed.isNone() && fed.index() > track.toldIndex && !track.isPending(fed)) {
-                track.toldIndex = fed.index();
+            if (track.isUsed && !fed.isNone() && fed.index() > track.seen.index() && !track.isPending(fed)) {
+                track.seen = fed;
                 news.add(fed);
             }
         }

@@ -18,6 +18,9 @@ public interface Caller {
     /** Returns how far the process may have seen the group's history. */
     List<Bookmark> bookmarksIn(int group);
 
+    /** Tells whether the process's snapshot of a share that has moved may hold something that its former group has lost. */
+    boolean isInDoubt(OpenShare share, long snapshot);
+
     /** Sends the message with whatever else this pass of the loop has for the process. A closed session drops it. */
     void send(ToProcess message);
 

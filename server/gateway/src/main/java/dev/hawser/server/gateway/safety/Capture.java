@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.safety;
 
+import java.util.function.Predicate;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.wire.ToProcess;
@@ -31,26 +32,33 @@ public final class Capture {
     public record Source(int share, ShareWindow window, long oldView) {}
 
     private final List<Source> sources = new ArrayList<>();
+    private final Predicate<OpenShare> needsFreshCopy;
     private long lowest;
     private long highest;
     private long newestEntry;
 
-    private Capture(long oldView, long closed) {
+    private Capture(long oldView, long closed, Predicate<OpenShare> needsFreshCopy) {
+        this.needsFreshCopy = needsFreshCopy;
         this.lowest = oldView;
         this.highest = closed;
     }
 
-    /** Captures the shares of which a process has a copy at the view, or returns null if the hub lacks one. */
-    public static @Nullable Capture of(OpenShare[] open, long view) {
+    /**
+     * Captures the shares of which a process has a copy at the view, or returns null if the hub lacks one.
+     *
+     * @param needsFreshCopy picks the shares whose copies must be replaced, among these and those that join
+     */
+    public static @Nullable Capture of(OpenShare[] open, long view, Predicate<OpenShare> needsFreshCopy) {
         // The closed time must be read before the windows, for them to be complete up to it.
-        var capture = new Capture(view, closedTimeOf(open));
+        var capture = new Capture(view, closedTimeOf(open), needsFreshCopy);
         for (OpenShare share : open) {
             ShareWindow window = share.tap().window();
             if (window == null) {
                 return null;
             }
-            if (window.lastTime() > view) {
-                capture.sources.add(new Source(share.id(), window, view));
+            boolean isReplaced = needsFreshCopy.test(share);
+            if (isReplaced || window.lastTime() > view) {
+                capture.sources.add(new Source(share.id(), window, isReplaced ? NO_COPY : view));
                 capture.lowest = Math.max(capture.lowest, window.baseTime());
                 capture.newestEntry = Math.max(capture.newestEntry, window.lastTime());
             }
@@ -99,7 +107,7 @@ public final class Capture {
             }
             long oldView = viewsOfCopies.getOrDefault(share.id(), NO_COPY);
             newLowest = Math.max(newLowest, Math.max(oldView, window.baseTime()));
-            added.put(share.id(), new Source(share.id(), window, oldView));
+            added.put(share.id(), new Source(share.id(), window, needsFreshCopy.test(share) ? NO_COPY : oldView));
         }
         if (newLowest > newHighest || newLowest == GroupProgress.UNKNOWN) {
             return newLowest;

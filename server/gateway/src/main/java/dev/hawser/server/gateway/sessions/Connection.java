@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
@@ -150,7 +152,35 @@ final class Connection implements Link.Listener {
             dismiss(problem != null ? problem : Reception.FULL);
             return;
         }
-        services.authenticate(hello.token(), whileOpen(identity -> findShares(hello, identity)));
+        services.authenticate(hello.token(), whileOpen(identity -> judgeView(hello, identity)));
+    }
+
+    /** A view far in the future is of a lost history, unless this server's clock is behind. So all groups are asked for the time first. */
+    private void judgeView(Hello hello, Identity identity) {
+        Hub hub = services.routes().hub();
+        long round = hub.round();
+        if (services.routes().isImpossible(hello.view())) {
+            for (int group = 1; group <= services.catalog().groupCount(); group++) {
+                hub.askLatestSoon(hub.progress(group));
+            }
+        }
+        judgeViewAfter(round, hello, identity);
+    }
+
+    private void judgeViewAfter(long round, Hello hello, Identity identity) {
+        if (closed) {
+            return;
+        }
+        Routes routes = services.routes();
+        // The clock must be read after the answers, as they set it.
+        boolean knowsTheTime = routes.hub().hasHeardAllGroupsAfter(round);
+        if (!routes.isImpossible(hello.view())) {
+            findShares(hello, identity);
+        } else if (knowsTheTime) {
+            dismiss(Bookmarks.LOST);
+        } else {
+            routes.loop().schedule(routes.silence().tickMicros(), () -> judgeViewAfter(round, hello, identity));
+        }
     }
 
     private @Nullable Problem problemWith(Hello hello) {
@@ -169,12 +199,8 @@ final class Connection implements Link.Listener {
         if (closedBecause != null && !(hello.operator() && admitsOperator(hello, closedBecause))) {
             return closedBecause;
         }
-        if (services.routes().isImpossible(hello.view())
-                && !hello.bookmarks().isEmpty()
-                && services.routes().hub().hasHeardAllGroups()) {
-            return Bookmarks.LOST;
-        }
-        if (services.routes().isImpossible(hello.view()) || hello.shares().size() > Requests.MAX_SHARES) {
+        boolean isMadeUp = services.routes().isImpossible(hello.view()) && hello.bookmarks().isEmpty();
+        if (isMadeUp || hello.shares().size() > Requests.MAX_SHARES) {
             return new Problem(Code.INVALID, "the view lies far in the future, or has too many shares");
         }
         return null;

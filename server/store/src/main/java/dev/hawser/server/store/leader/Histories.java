@@ -1,5 +1,9 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.store.log.Command;
+import java.util.Objects;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
@@ -20,8 +24,10 @@ final class Histories {
     private final GroupContext context;
     private final GroupState state;
     private final Batcher batcher;
+    private final VoteExchange exchange;
 
-    Histories(GroupContext context, GroupState state, Batcher batcher) {
+    Histories(GroupContext context, GroupState state, Batcher batcher, VoteExchange exchange) {
+        this.exchange = exchange;
         this.context = context;
         this.state = state;
         this.batcher = batcher;
@@ -37,11 +43,24 @@ final class Histories {
             } else if (!state.holds(bookmark)) {
                 if (given.message() instanceof ToGroup.AskLatest ask) {
                     ifLost(bookmark, () -> context.sendToHub(server, new ToHub.Lost(context.group(), ask.round())));
+                } else if (given.message() instanceof ToGroup.Validate validate && validate.groups().size() > 1) {
+                    voteNo(validate);
                 }
                 return false;
             }
         }
         return true;
+    }
+
+    /** The other groups may have prepared their parts, and would hold their views back until they gave up on this one. */
+    private void voteNo(ToGroup.Validate validate) {
+        var id = AttemptId.of(validate.attempt());
+        if (state.voteOn(id) == null && !batcher.isFull()) {
+            batcher.log(
+                    new Command.Deny(id, Denial.of(Denial.Reason.ABANDONED)),
+                    Haste.NEXT,
+                    vote -> exchange.onOwnVote(id, validate.groups(), Objects.requireNonNull(vote)));
+        }
     }
 
     void judge(int server, ToGroup.Judge judge) {

@@ -103,7 +103,7 @@ public final class Leader {
 
         latestTimes = new LatestTimes(context, state);
         deleter = new Deleter(context, state, batcher);
-        histories = new Histories(context, state, batcher);
+        histories = new Histories(context, state, batcher, exchange);
         forgetting = new Forgetting(context, state, replica);
     }
 
