@@ -43,6 +43,7 @@ final class Witnesses {
     private Runnable onAnswer = () -> {};
     private long waitedMicros;
     private State state;
+    private boolean hasSavedTrust;
 
     private enum State {
         WAITING,
@@ -97,7 +98,16 @@ final class Witnesses {
         if (control.copy().latest() != null) {
             waitedMicros += control.paths().silence().tickMicros();
         }
+        saveTrustAtOnce();
         speak();
+    }
+
+    /** Otherwise a quick restart would hold what a witness remembers of a replaced disk against this one. */
+    private void saveTrustAtOnce() {
+        if (host != null && state == State.SETTLED && !hasSavedTrust && control.copy().saved() != null) {
+            hasSavedTrust = true;
+            save();
+        }
     }
 
     private void speak() {
