@@ -17,3 +17,6 @@ If no server that remembers more is in reach, no fix is possible, as the start c
 **For users.** With one replica, a server whose whole volume was rolled back to a snapshot answers from it until it hears from a server that remembers later writes.
 
 **Review.** A second person found that the argument went too far: witnesses forgot everything when they restarted, so stopping the cluster, rolling one volume back and starting it went unnoticed. That was the expected failure. Witnesses now save what they know, and the story passes as `itStaysStoppedThoughTheOthersHaveRestartedToo`. The expected failure now rolls back all volumes.
+
+**Review.** Seed 179 of `SeedsTest` showed a false alarm. A server with a new disk restarted within a second, before it had saved that the disk was trusted, and a witness still remembered the old one. Two such servers stopped their groups.
+The trust is now saved at the first tick, and the seed passes with the same losses of disks. A restart before that tick can still raise the alarm.

@@ -23,7 +23,7 @@ That of C9 now needs a force, as a sole voter refuses a folder that was copied b
 
 - If the share moved after the loss, and its former group was out of reach, a process or a gateway that returned put a container into two slots. Now the former group must vouch for the bookmark, or the share is sent afresh.
   A process that reconnects with a share that has moved waits one more round trip between gateway and leader, and an attempt that it sends meanwhile is rerun. While the former group is down, each reconnection costs a whole copy of the share.
-- The main session and a shortcut could bring two histories, of which the process remembered one. Now only the main session changes eras, in both clients, and the gateway echoes a shortcut's bookmarks. An election may cost a process with a shortcut a reconnection.
+- The main session and a shortcut could bring two histories, of which the process remembered one. Now only the main session changes eras, in both clients, and the gateway first echoes the bookmark that it has checked. An election may cost a process with a shortcut a reconnection.
 - A gateway whose clock was over an hour behind closed an honest process for good. It now asks all groups for the time first.
 - With a made-up bookmark, one attempt across groups held back another group's views for 0.6 s. The group that lacks the bookmark now votes no at once.
 

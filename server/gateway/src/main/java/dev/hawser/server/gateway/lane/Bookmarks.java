@@ -180,6 +180,10 @@ public final class Bookmarks {
         for (Track track : tracks.values()) {
             Bookmark fed = track.fed();
             if (track.isUsed && !fed.isNone() && fed.index() > track.seen.index() && !track.isPending(fed)) {
+                if (!track.seen.isNone() && track.seen.era() != fed.era()) {
+                    // By this echo the process knows whether all that its shortcuts have brought has been checked.
+                    process.accept(new ToProcess.Bookmarks(List.of(track.seen)));
+                }
                 track.seen = fed;
                 news.add(fed);
             }

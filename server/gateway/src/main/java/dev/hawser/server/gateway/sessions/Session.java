@@ -111,8 +111,6 @@ final class Session implements Caller {
             frames.skipTo(have.view());
         } else if (message instanceof ToGateway.Bookmarks seen) {
             bookmarks.take(seen.bookmarks());
-            // By the echo the process knows that later bookmarks take these into account.
-            outlet.sendWithNext(new ToProcess.Bookmarks(seen.bookmarks()));
         } else if (message instanceof ToGateway.AskExcerpt ask) {
             send(frames.excerptAfter(ask.view()));
         } else if (message instanceof ToGateway.Hurry hurry) {
