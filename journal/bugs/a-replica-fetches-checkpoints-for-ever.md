@@ -14,3 +14,6 @@ The first version went on until every follower had caught up. A server that was 
 log of four times the usual size at 5 MB/s, still never ends. The shipped sizes were not tried.
 
 **Test.** `OvertakenCheckpointTest`, the first reproduction, which failed before the fix.
+
+**Review.** The leader also slowed its log for a follower that was only 10 ms late, if that got through a checkpoint and needed the next between two ticks. `HotHandoffTest.aSlowGroupBesideItDoesNotSlowTheHandoff` then failed for about half of six
+seeds that were tried. The leader now also looks when it makes an offer, and all six give what they gave before the fix.

@@ -274,9 +274,7 @@ final class Follower {
     void tick() {
         long now = context.listenedMicros();
         long heartbeatMicros = context.settings.heartbeatMicros();
-        // One that is merely slower than its group gets through its checkpoints, and must not hold the others back.
-        boolean getsOn = !rejoining && ackedIndex >= offeredIndex;
-        if (getsOn || !wasHeardWithin(context.settings.stuckMicros())) {
+        if (getsOn() || !wasHeardWithin(context.settings.stuckMicros())) {
             catchUp.end();
         }
         // Only a follower that has answered since gets the entries again. A dead one gets nothing but beats.
@@ -324,6 +322,11 @@ final class Follower {
         transmit(new Message.Append(latest.sequence(), previous, latest.commitIndex(), entries));
     }
 
+    /** One that is merely slower than its group gets through its checkpoints, and must not hold the others back. */
+    private boolean getsOn() {
+        return !rejoining && ackedIndex >= offeredIndex;
+    }
+
     /** Offers a checkpoint, if there is one that will do, and tells whether it did. */
     private boolean offer(Raft.Request latest, boolean again) {
         // The follower could never answer a beat that begins after the checkpoint.
@@ -333,6 +336,10 @@ final class Follower {
             return false;
         }
         if (checkpoint.index() != offeredIndex) {
+            // It may have got through the last one since the last tick.
+            if (getsOn()) {
+                catchUp.end();
+            }
             catchUp.onOffer();
         }
         offeredIndex = checkpoint.index();
